@@ -14,8 +14,14 @@ MAX_ERASED_KEYS = 100_000
 
 
 def erase_many_keys(episode: Episode) -> None:
-    if episode.random.random() < 0.7:
-        episode.gateway.try_post("/v1/erasures/drop", {"before": format_now()})
+    try:
+        erase_and_check_keys(episode)
+    finally:
+        if episode.random.random() < 0.7:
+            episode.gateway.try_post("/v1/erasures/drop", {"before": format_now()})
+
+
+def erase_and_check_keys(episode: Episode) -> None:
     source, view, row_count = create_filled_source(episode)
     entity = source.entities[0]
     # The rows of the shared entity also belong to other episodes, which expect to find them.

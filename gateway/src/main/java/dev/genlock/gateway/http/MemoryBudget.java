@@ -7,18 +7,16 @@ import java.util.concurrent.Semaphore;
 /**
  * Bounds the estimated heap use of the requests in progress. Large requests leave an eighth of the
  * capacity to the small ones, so they cannot make the gateway refuse those. Writes of rows, which
- * can wait for a shard until their timeout, leave a quarter to the other requests. Thread-safe.
+ * can wait for a shard until their timeout, leave a quarter to the other requests, and large writes
+ * an eighth of the rest to small writes. Thread-safe.
  */
 public final class MemoryBudget {
   private static final int UNIT_BYTES = 1024;
 
   private final int maxSmallUnits;
-  private final int maxLargeUnits;
-  private final int maxWriteUnits;
   private final long maxRequestBytes;
-  private final Semaphore availableUnits;
-  private final Semaphore availableLargeUnits;
-  private final Semaphore availableWriteUnits;
+  private final Pool requests;
+  private final Pool writes;
 
   MemoryBudget(long capacityBytes) {
     this(capacityBytes, Long.MAX_VALUE);
@@ -29,11 +27,8 @@ public final class MemoryBudget {
     this.maxRequestBytes = maxRequestBytes;
     int capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
     maxSmallUnits = capacityUnits / 128;
-    maxLargeUnits = capacityUnits - capacityUnits / 8;
-    maxWriteUnits = capacityUnits - capacityUnits / 4;
-    availableWriteUnits = new Semaphore(maxWriteUnits);
-    availableUnits = new Semaphore(capacityUnits);
-    availableLargeUnits = new Semaphore(maxLargeUnits);
+    requests = new Pool(capacityUnits);
+    writes = new Pool(capacityUnits - capacityUnits / 4);
   }
 
   /** One request's share. It is used by one thread at a time. */
@@ -72,14 +67,40 @@ public final class MemoryBudget {
             "the request needs about %d MiB of memory, but this gateway allows %d MiB; split it, or raise --memory"
                 .formatted(Math.ceilDiv(byteCount, 1 << 20), maxRequestBytes >> 20));
       }
-      int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, maxLargeUnits);
       if (isWrite) {
-        int requiredWriteUnits = Math.clamp(requiredUnits, writeUnits, maxWriteUnits);
-        if (!availableWriteUnits.tryAcquire(requiredWriteUnits - writeUnits)) {
-          throw createOverloadError();
-        }
-        writeUnits = requiredWriteUnits;
+        writeUnits = writes.growShare(writeUnits, byteCount);
       }
+      units = requests.growShare(units, byteCount);
+    }
+
+    public void release() {
+      if (isWrite) {
+        writes.releaseShare(writeUnits);
+      }
+      requests.releaseShare(units);
+      isWrite = false;
+      writeUnits = 0;
+      units = 0;
+      estimatedBytes = 0;
+      addedBytes = 0;
+    }
+  }
+
+  /** A capacity of which the large shares get at most seven eighths. */
+  private final class Pool {
+    private final int maxLargeUnits;
+    private final Semaphore availableUnits;
+    private final Semaphore availableLargeUnits;
+
+    Pool(int capacityUnits) {
+      maxLargeUnits = capacityUnits - capacityUnits / 8;
+      availableUnits = new Semaphore(capacityUnits);
+      availableLargeUnits = new Semaphore(maxLargeUnits);
+    }
+
+    /** Returns the new size of a share of {@code units}, or throws OVERLOADED. */
+    int growShare(int units, long byteCount) {
+      int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, maxLargeUnits);
       int addedLargeUnits = getLargeUnits(requiredUnits) - getLargeUnits(units);
       if (addedLargeUnits > 0 && !availableLargeUnits.tryAcquire(addedLargeUnits)) {
         throw createOverloadError();
@@ -88,27 +109,19 @@ public final class MemoryBudget {
         availableLargeUnits.release(addedLargeUnits);
         throw createOverloadError();
       }
-      units = requiredUnits;
+      return requiredUnits;
     }
 
-    public void release() {
-      if (isWrite) {
-        availableWriteUnits.release(writeUnits);
-      }
-      isWrite = false;
-      writeUnits = 0;
+    void releaseShare(int units) {
       availableUnits.release(units);
       if (units > maxSmallUnits) {
         availableLargeUnits.release(units);
       }
-      units = 0;
-      estimatedBytes = 0;
-      addedBytes = 0;
     }
-  }
 
-  private int getLargeUnits(int units) {
-    return units > maxSmallUnits ? units : 0;
+    private int getLargeUnits(int units) {
+      return units > maxSmallUnits ? units : 0;
+    }
   }
 
   private static GenlockException createOverloadError() {

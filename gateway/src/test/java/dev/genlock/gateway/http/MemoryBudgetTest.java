@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final int CAPACITY_BYTES = 1 << 20;
@@ -61,7 +60,6 @@ class MemoryBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("large-write-refuses-small-writes")
   void largeWriteLeavesAnEighthOfThePartForWritesToTheSmallOnes() {
     MemoryBudget.Reservation large = startWrite(1 << 30);
 

@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No lease is granted while a command is applied. These tests count work, and never time. */
 class CommandCostTest extends CatalogFixture {
@@ -33,7 +32,6 @@ class CommandCostTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("skipped-partitions-stall-registry")
   void checkpointLooksUpEachSkippedPartitionAFewTimes() {
     AdminRequest.CheckpointWriter request = createCheckpoint("stream", PARTITION_COUNT, true);
     SourceProgress progress =
@@ -62,7 +60,6 @@ class CommandCostTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("skipped-partitions-stall-registry")
   void checkpointDoesNotDescribeEarlierGaps() {
     var small = createCheckpoint("small", 1, false);
     call(createCheckpoint("complete", PARTITION_COUNT, false));
@@ -75,7 +72,6 @@ class CommandCostTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("mass-promotion-stalls-registry")
   void promotionReadsItsManifestOnceForAllDeployments() {
     String features =
         IntStream.range(0, 1000)

@@ -85,10 +85,16 @@ public record Continuity(
 
   /** Returns the newest gaps that no snapshot has ended, ordered by their ends. */
   public List<Gap> getGaps() {
-    List<Gap> gaps = progress.getGaps(source.getMaxLagMicros());
+    return getGapsSince(Long.MIN_VALUE);
+  }
+
+  /** Returns the part of {@link #getGaps} that ends at or after {@code minEndMicros}. */
+  public List<Gap> getGapsSince(long minEndMicros) {
+    List<Gap> gaps = progress.getGapsSince(source.getMaxLagMicros(), minEndMicros);
     progress.getComparisonState().missedRows().stream()
         .filter(MissedRows::resumed)
         .forEach(missed -> gaps.add(missed.toGap(source.number())));
+    gaps.removeIf(gap -> gap.endMicros() < minEndMicros);
     gaps.sort(Comparator.comparingLong(Gap::endMicros));
     return gaps.subList(Math.max(0, gaps.size() - MAX_GAP_COUNT), gaps.size());
   }

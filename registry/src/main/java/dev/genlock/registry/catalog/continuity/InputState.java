@@ -94,6 +94,11 @@ public record InputState(
 
   /** Returns the missing ranges, and the silences that exceed {@code maxLagMicros}. */
   List<Gap> listGaps(SourceProgress progress, long maxLagMicros) {
+    return listGapsSince(progress, maxLagMicros, Long.MIN_VALUE);
+  }
+
+  /** May omit the gaps that ended before {@code minEndMicros}, whose descriptions are costly. */
+  List<Gap> listGapsSince(SourceProgress progress, long maxLagMicros, long minEndMicros) {
     List<Gap> gaps = new ArrayList<>();
     for (Interval silence : silences) {
       // A snapshot that was loaded during the silence had ended the lag.
@@ -104,7 +109,7 @@ public record InputState(
                   silence.startMicros(),
                   Math.min(progress.snapshotMicros(), progress.fullLoadMicros()))
               : silence.startMicros();
-      if (silence.endMicros() - startMicros > maxLagMicros) {
+      if (silence.endMicros() >= minEndMicros && silence.endMicros() - startMicros > maxLagMicros) {
         String reason =
             positions == null
                 ? "writer " + id.writer() + " stopped and resumed without positions"
@@ -114,6 +119,9 @@ public record InputState(
     }
     if (positions != null) {
       for (DeliveredPositions.MissingRange range : positions.missingRanges()) {
+        if (range.endMicros() < minEndMicros) {
+          continue;
+        }
         String reason =
             "writer %s skipped positions %d to %d of %s; a writer that delivers them ends the gap"
                 .formatted(range.writer(), range.from(), range.to(), id.formatName());

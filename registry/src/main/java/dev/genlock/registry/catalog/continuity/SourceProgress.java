@@ -100,6 +100,10 @@ public record SourceProgress(
 
   /** Returns the gaps that no full snapshot has ended, ordered by their ends. */
   public List<Gap> getGaps(long maxLagMicros) {
+    return getGapsSince(maxLagMicros, Long.MIN_VALUE);
+  }
+
+  List<Gap> getGapsSince(long maxLagMicros, long minEndMicros) {
     List<Gap> gaps = new ArrayList<>(reportedGaps);
     for (int i = 1; i < covered.size(); i++) {
       gaps.add(
@@ -108,7 +112,8 @@ public record SourceProgress(
               /* endMicros= */ covered.get(i).startMicros(),
               "writes stopped for longer than max_lag and resumed without positions"));
     }
-    listInputs().forEach(input -> gaps.addAll(input.listGaps(this, maxLagMicros)));
+    listInputs()
+        .forEach(input -> gaps.addAll(input.listGapsSince(this, maxLagMicros, minEndMicros)));
     gaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
     if (successor != null && successor.resumed()) {
       gaps.add(successor.toGap());

@@ -4,9 +4,12 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.registry.catalog.continuity.DeliveredPositions.MissingRange;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +17,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previous the writer before the checkpoint
  * @param partitions the partitions that the request named
+ * @param skippedByPartition in the order of the request
  */
 public record WriterCheckpoint(
     WriterId writerId,
     WriterState previous,
     WriterState.Checkpoint saved,
     SortedSet<String> partitions,
-    List<SkippedPositions> skipped) {
+    Map<String, List<SkippedPositions>> skippedByPartition) {
+
+  public WriterCheckpoint(
+      WriterId writerId,
+      WriterState previous,
+      WriterState.Checkpoint saved,
+      SortedSet<String> partitions,
+      List<SkippedPositions> skipped) {
+    this(writerId, previous, saved, partitions, groupByPartition(skipped));
+  }
+
+  private static Map<String, List<SkippedPositions>> groupByPartition(
+      List<SkippedPositions> skipped) {
+    return skipped.stream()
+        .collect(
+            Collectors.groupingBy(
+                SkippedPositions::partition, LinkedHashMap::new, Collectors.toList()));
+  }
 
   boolean isFirstOfSession() {
     return previous.checkpoint() == null || previous.checkpoint().token() != saved.token();
@@ -51,7 +72,10 @@ public record WriterCheckpoint(
 
   /** Returns the losses that are no range below a position, so that no delivery can end them. */
   List<SkippedPositions> listUnknownLosses() {
-    return skipped.stream().filter(skip -> !isKnownRange(skip)).toList();
+    return skippedByPartition.values().stream()
+        .flatMap(List::stream)
+        .filter(skip -> !isKnownRange(skip))
+        .toList();
   }
 
   /**
@@ -78,8 +102,7 @@ public record WriterCheckpoint(
       from = Math.max(previousPosition, start);
     }
     from = Math.min(from, position);
-    boolean hasUnknownLoss =
-        listUnknownLosses().stream().anyMatch(loss -> loss.partition().equals(partition));
+    boolean hasUnknownLoss = !getSkipped(partition).stream().allMatch(this::isKnownRange);
     if (previousPosition != null && position < previousPosition && hasUnknownLoss) {
       positions = positions.truncateAt(position);
     }
@@ -120,9 +143,13 @@ public record WriterCheckpoint(
         && previous.getStartPositions().getOrDefault(partition, Long.MIN_VALUE) >= previousPosition;
   }
 
+  private List<SkippedPositions> getSkipped(String partition) {
+    return skippedByPartition.getOrDefault(partition, List.of());
+  }
+
   private List<SkippedPositions> listSkippedRanges(String partition) {
-    return skipped.stream()
-        .filter(skip -> skip.partition().equals(partition) && isKnownRange(skip))
+    return getSkipped(partition).stream()
+        .filter(this::isKnownRange)
         .sorted(Comparator.comparingLong(SkippedPositions::from))
         .toList();
   }

@@ -140,7 +140,8 @@ public final class WriterManager {
             Objects.requireNonNull(updated.checkpoint()),
             new TreeSet<>(request.positions().keySet()),
             request.skipped());
-    List<Gap> knownGaps = editor.getContinuity(source.id(), editor.nowMicros).getGaps();
+    List<Gap> knownGaps =
+        editor.getContinuity(source.id(), editor.nowMicros).getGapsSince(editor.nowMicros);
     editor.editProgress(
         source.id(),
         progress -> {
@@ -148,7 +149,11 @@ public final class WriterManager {
           progress.recordDirectWrite(editor.nowMicros);
         });
     InputManager.editFedInputs(editor, source, inputs -> inputs.addCheckpoint(checkpoint));
-    return editor.getContinuity(source.id(), editor.nowMicros).getGaps().reversed().stream()
+    return editor
+        .getContinuity(source.id(), editor.nowMicros)
+        .getGapsSince(editor.nowMicros)
+        .reversed()
+        .stream()
         .filter(gap -> gap.endMicros() == editor.nowMicros && !knownGaps.contains(gap))
         .limit(1)
         .toList();

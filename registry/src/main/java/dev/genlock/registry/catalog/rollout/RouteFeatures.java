@@ -10,6 +10,7 @@ import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Limits routes to the features of their manifests, which store nodes do not know otherwise. */
@@ -36,6 +37,12 @@ public final class RouteFeatures {
     if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return route;
     }
+    return route.withFeatures(
+        editor.featureMasks.computeIfAbsent(
+            Map.entry(route.manifestId(), route.viewIds()), _ -> computeMasks(editor, route)));
+  }
+
+  private static List<BitSet> computeMasks(CatalogEditor editor, Route route) {
     StoredManifest manifest = editor.getManifest(route.manifestId());
     Set<ManifestFeature> selected =
         Set.copyOf(List.of(manifest.features().unpack(ManifestFeature[].class)));
@@ -52,6 +59,6 @@ public final class RouteFeatures {
       }
       masks.add(mask);
     }
-    return route.withFeatures(masks);
+    return masks;
   }
 }

@@ -17,6 +17,7 @@ import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,9 @@ public final class CatalogEditor {
    * release replayed it with only the branches on {@link #rulesVersion}.
    */
   public boolean hasRelease1Rules;
+
+  /** The feature masks of routes by manifest and view ids, which many deployments may share. */
+  public final Map<Map.Entry<String, List<Integer>>, List<BitSet>> featureMasks = new HashMap<>();
 
   private final boolean dryRun;
   private int lastTableId;
