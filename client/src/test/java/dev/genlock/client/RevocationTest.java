@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rollback revokes the manifest that the client reads. Durations are virtual time. */
 class RevocationTest extends ClientFixture {
@@ -79,6 +80,18 @@ class RevocationTest extends ClientFixture {
     cluster.admit("eta", manifest, "prep@2", "zone@1");
 
     assertThat(readVector(reader).getGeneration(0)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("late-revoked-read-waits-for-election")
+  void firstReadLongAfterARevocationIsRefusedWithoutTheRegistry() {
+    FeatureReader reader = openReader();
+    rollBackAndRevoke();
+    cluster.servedRoutes.clear();
+    loop.runForMillis(10_000);
+    failRequestsThatNeedTheRegistry();
+
+    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.MANIFEST_NOT_ADMITTED);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
@@ -158,6 +159,33 @@ class DataVersionContinuityTest extends DataVersionFixture {
     assertThat(getState("prep", 1)).isEqualTo(GenerationState.READY);
     assertRefused(ErrorCode.GENERATION_NOT_READY, new AdminRequest.RollBackSource("stats", 1, null))
         .contains("never had its initial load");
+  }
+
+  @Test
+  @ExpectedToFail("data-rollback-precedes-required-load")
+  void initialLoadThatIsRequiredAfterwardsCannotBeRolledBack() {
+    applySource("initial_load: none, max_lag: never");
+    replace(1, getNow());
+    replace(1, getNow());
+    applySource("initial_load: required, max_lag: never");
+
+    rollBackSource(1, null);
+
+    assertThat(getServedNumber(1)).isEqualTo(1);
+    assertRefused(ErrorCode.GENERATION_NOT_READY, new AdminRequest.RollBackSource("stats", 1, null))
+        .contains("never had its initial load");
+  }
+
+  @Test
+  @ExpectedToFail("data-rollback-precedes-required-load")
+  void initialLoadCannotBecomeRequiredWhileARollbackUndoesIt() {
+    applySource("initial_load: none, max_lag: never");
+    replace(1, getNow());
+    call(new AdminRequest.RollBackSource("stats", 1, null));
+
+    assertRefused(
+            ErrorCode.CONFLICT, createApply(formatSource("initial_load: required, max_lag: never")))
+        .contains("cannot become required");
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.genlock.store.state.StateScan;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Release 0.1.0 kept a table for each view, so its records lack the columns of complete views. */
 class ViewTableMigrationTest {
@@ -61,6 +62,20 @@ class ViewTableMigrationTest {
       }
     }
     assertThat(restartCount).isGreaterThan(4);
+  }
+
+  @Test
+  @ExpectedToFail("upgrade-refuses-stored-features")
+  void storedFeatureIsReadableBeforeItsBackfill() {
+    try (ShardFixture shard = new ShardFixture()) {
+      shard.push(new Row(1, 10, 1.0));
+      byte[] sourceRows = new StateScan(shard.state, 0, 0, true).readChunk(1 << 20);
+      shard.addView(STORED_VIEW_ID, SOURCE_ID, ShardFixture.createStoredFeatures(2));
+
+      restoreFormat1(shard.state, sourceRows);
+
+      assertThat(shard.readFeature(shard.state, STORED_VIEW_ID, 1)).isEqualTo(2.0);
+    }
   }
 
   private static void restoreFormat1(ShardState state, byte[] sourceRows) {
