@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
@@ -162,7 +161,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("data-rollback-precedes-required-load")
   void initialLoadThatIsRequiredAfterwardsCannotBeRolledBack() {
     applySource("initial_load: none, max_lag: never");
     replace(1, getNow());
@@ -177,7 +175,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("data-rollback-precedes-required-load")
   void initialLoadCannotBecomeRequiredWhileARollbackUndoesIt() {
     applySource("initial_load: none, max_lag: never");
     replace(1, getNow());

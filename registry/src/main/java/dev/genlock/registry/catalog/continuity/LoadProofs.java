@@ -30,6 +30,19 @@ public record LoadProofs(
         progress.lastAsOf());
   }
 
+  public LoadProofs toIncomplete() {
+    return new LoadProofs(
+        false,
+        covered,
+        snapshotMicros,
+        fullLoadMicros,
+        newestEventMicros,
+        replacedMicros,
+        successor,
+        provenEventTime,
+        lastAsOf);
+  }
+
   /**
    * Returns what remains proved under a snapshot of {@code asOfMicros}, which undoes later ones.
    * The start of the first interval stays, so that the snapshot does not count as an initial load.

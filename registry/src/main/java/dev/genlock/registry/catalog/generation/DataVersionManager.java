@@ -1,6 +1,8 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
@@ -8,6 +10,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataVersionsReply;
 import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -76,6 +79,33 @@ public final class DataVersionManager {
             load.rowCount(),
             asOf,
             expiresAt);
+  }
+
+  /** Keeps rollbacks from the archived versions that had no load, which is now required. */
+  static void requireLoadedArchives(CatalogEditor editor, SourceGeneration source) {
+    String name = source.definition().name();
+    DataVersion staged = source.findStagedVersion();
+    for (DataHistory.Version version : editor.getDataHistory(name).versions()) {
+      DataHistory.Archive archive = version.archive();
+      if (version.sourceId() != source.id()
+          || archive == null
+          || archive.proofs().snapshotMicros() != SourceProgress.NONE) {
+        continue;
+      }
+      if (staged != null && staged.number() == version.number()) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "initial_load of source %1$s cannot become required, because a rollback is undoing its load; run 'genlock load %1$s --mode replace' first"
+                .formatted(editor.getSourceName(source.id())));
+      }
+      DataHistory.Archive incomplete =
+          new DataHistory.Archive(
+              archive.timeMicros(),
+              archive.rowCount(),
+              archive.proofs().toIncomplete(),
+              archive.byteCount());
+      editor.editDataHistory(name, history -> history.withVersion(version.withArchive(incomplete)));
+    }
   }
 
   /**

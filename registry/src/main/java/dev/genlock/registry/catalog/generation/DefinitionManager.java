@@ -154,8 +154,11 @@ public final class DefinitionManager {
   private void requireInitialLoad(SourceGeneration source, SourceDefinition definition) {
     if (source.definition().initialLoad() != InitialLoad.NONE
         || definition.initialLoad() != InitialLoad.REQUIRED
-        || editor.getProgress(source.id()).snapshotMicros() != SourceProgress.NONE
         || !editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      return;
+    }
+    DataVersionManager.requireLoadedArchives(editor, source);
+    if (editor.getProgress(source.id()).snapshotMicros() != SourceProgress.NONE) {
       return;
     }
     List<String> readyNames =
