@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Compiled into a release by {@code record-logs}: writes each log to a file, one entry a line. */
@@ -37,26 +38,35 @@ public final class EntryCapture {
     appendEntry(simulated ? "Simulation." + clusterId : getLogName(state), entry);
   }
 
-  /** Captures a command of a {@code FakeHost}, after entries that create its three store nodes. */
-  public static synchronized void captureCommand(Object host, long timeMicros, byte[] command) {
+  public static void captureCommand(Object host, long timeMicros, byte[] command) {
+    captureCommand(host, timeMicros, new Command.CatalogCommand(command));
+  }
+
+  /** Captures a command for a {@code FakeHost}, after entries that create its three store nodes. */
+  public static synchronized void captureCommand(Object host, long timeMicros, Command command) {
     if (!NAMES_BY_OWNER.containsKey(host)) {
-      Address address = new Address("localhost", 1);
-      List<NodeMessage.Register> requests =
-          Stream.of("store-0", "store-1", "store-2")
-              .map(
-                  id ->
-                      createRecord(
-                          NodeMessage.Register.class, id, 1L, null, id, id, address, address, 0L))
-              .toList();
       for (Command setup :
           List.of(
-              createRecord(Command.Initialize.class, "cluster", 3, 2),
-              new Command.RegisterNodes(requests))) {
+              createRecord(Command.Initialize.class, "cluster", 3, 2), createRegistration(3, 1))) {
         appendEntry(getLogName(host), new LogEntry(0, 0, timeMicros, setup));
       }
     }
-    appendEntry(
-        getLogName(host), new LogEntry(0, 0, timeMicros, new Command.CatalogCommand(command)));
+    appendEntry(getLogName(host), new LogEntry(0, 0, timeMicros, command));
+  }
+
+  /** A {@code processId} above 1 is that of a restart, which knows its cluster. */
+  public static Command createRegistration(int nodeCount, long processId) {
+    Address address = new Address("localhost", 1);
+    String cluster = processId > 1 ? "cluster" : null;
+    return new Command.RegisterNodes(
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> "store-" + index)
+            .map(
+                id ->
+                    createRecord(
+                        NodeMessage.Register.class,
+                        id, processId, cluster, id, id, address, address, 0L))
+            .toList());
   }
 
   /** Truncates or pads {@code values} to the components that {@code type} has in this release. */

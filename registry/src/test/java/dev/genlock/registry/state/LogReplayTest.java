@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeMessage;
@@ -30,12 +31,12 @@ class LogReplayTest {
   private static final CBORMapper MAPPER = new CBORMapper();
 
   static List<RecordedLog> readLogsOfRelease2() throws IOException {
-    return RecordedLog.readLogs("0.2.0");
+    return RecordedLog.readLogs("0.2.0", "0.2.0-rules");
   }
 
   @Test
   void logsOfRelease1HaveTheirRecordedOutcomes() throws IOException {
-    for (RecordedLog log : RecordedLog.readLogs("0.1.0")) {
+    for (RecordedLog log : RecordedLog.readLogs("0.1.0", "0.1.0-rules")) {
       ReplayingNode node = new ReplayingNode();
       log.steps().forEach(step -> replayStep(log, node, step));
 
@@ -57,6 +58,10 @@ class LogReplayTest {
       assertThat(node.getImage().deployments().values())
           .flatMap(Deployment::routes)
           .allMatch(route -> route.featureMasks() != null);
+      for (ViewGeneration view : node.getImage().views().values()) {
+        assertThat(view.definition().source())
+            .isEqualTo(node.getImage().sources().get(view.sourceId()).definition());
+      }
       assertThat(node.getCatalogState().progress().values())
           .allMatch(progress -> progress.deliveries() != null);
     }

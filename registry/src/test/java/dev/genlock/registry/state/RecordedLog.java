@@ -3,6 +3,7 @@ package dev.genlock.registry.state;
 import dev.genlock.protocol.codec.MessageCodec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 
@@ -17,12 +18,16 @@ record RecordedLog(String name, List<Step> steps, byte[] lastSnapshot) {
    */
   record Step(byte[] entry, long epoch, String refusalCode, int snapshotChecksum) {}
 
-  static List<RecordedLog> readLogs(String recording) throws IOException {
-    try (InputStream input =
-        new GZIPInputStream(
-            RecordedLog.class.getResourceAsStream("/logs/" + recording + ".cbor.gz"))) {
-      return List.of(MessageCodec.decode(input.readAllBytes(), RecordedLog[].class));
+  static List<RecordedLog> readLogs(String... recordings) throws IOException {
+    List<RecordedLog> logs = new ArrayList<>();
+    for (String recording : recordings) {
+      try (InputStream input =
+          new GZIPInputStream(
+              RecordedLog.class.getResourceAsStream("/logs/" + recording + ".cbor.gz"))) {
+        logs.addAll(List.of(MessageCodec.decode(input.readAllBytes(), RecordedLog[].class)));
+      }
     }
+    return logs;
   }
 
   @Override
