@@ -1,5 +1,7 @@
 package dev.genlock.registry.ratis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.apache.ratis.util.LifeCycle;
 import static dev.genlock.registry.ratis.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,7 +98,7 @@ class GuardedRatisTest {
     Voter follower = new Voter(0);
     follower.appendEntries(2, null, 1, createVotersEntry(1, 0, 3), createVotersEntry(2, 1, 5));
 
-    var _ = catchThrowable(() -> follower.installSnapshot(1, 0, createVotersEntry(1, 0, 3)));
+    var _ = catchThrowable(() -> follower.installSnapshot(1, 0, createVotersEntry(1, 0, 3), true));
 
     assertThat(follower.group.getVoters()).hasSize(5);
   }
@@ -109,13 +111,27 @@ class GuardedRatisTest {
     follower.appendEntries(
         1, null, 0, voters, createEntry(1, 1), createEntry(1, 2), createEntry(1, 3));
 
-    assertThat(follower.installSnapshot(2, 2, createVotersEntry(2, 1, 5)))
+    assertThat(follower.installSnapshot(2, 2, createVotersEntry(2, 1, 5), true))
         .isEqualTo(InstallSnapshotResult.SUCCESS);
     follower.appendEntries(2, TermIndex.valueOf(2, 2), 3, createEntry(2, 3));
 
     assertThat(follower.division.getRaftLog().contains(TermIndex.valueOf(1, 1))).isFalse();
     follower.stop();
     assertThat(new Voter(0).group.getPosition()).isEqualTo(new LogPosition(2, 2, 3));
+  }
+
+  /** A paused state machine takes no snapshot, so the log would grow until the next restart. */
+  @Test
+  @ExpectedToFail("abandoned-installation-ends-snapshots")
+  void followerThatCatchesUpFromTheLogEndsThePauseOfAnAbandonedSnapshot() throws Exception {
+    Voter follower = new Voter(0);
+    LogEntryProto voters = createVotersEntry(1, 0, 5);
+    follower.installSnapshot(1, 2, voters, false);
+
+    follower.appendEntries(2, null, 1, voters, createEntry(1, 1));
+
+    assertThat(follower.division.getStateMachine().getLifeCycleState())
+        .isEqualTo(LifeCycle.State.RUNNING);
   }
 
   @Test
@@ -249,7 +265,7 @@ class GuardedRatisTest {
           .isEqualTo(entries.length == 0 ? -1 : entries[entries.length - 1].getIndex());
     }
 
-    InstallSnapshotResult installSnapshot(long term, long lastIndex, LogEntryProto voters)
+    InstallSnapshotResult installSnapshot(long term, long lastIndex, LogEntryProto voters, boolean isLastChunk)
         throws Exception {
       byte[] content = Checksums.addChecksum(new byte[0]);
       FileChunkProto.Builder file =
@@ -268,7 +284,7 @@ class GuardedRatisTest {
                       .setRequestId("request")
                       .setTermIndex(TermIndex.valueOf(term, lastIndex).toProto())
                       .addFileChunks(file)
-                      .setDone(true))
+                      .setDone(isLastChunk))
               .build();
       return GuardedGrpc.guardServer(server, guard).installSnapshot(request).getResult();
     }
