@@ -27,6 +27,10 @@ record FollowerCorrections(RaftServer server) {
     }
     RaftServer.Division division = RpcGuard.getDivision(server, request.getServerRequest());
     RaftLog log = division.getRaftLog();
+    if (log.getSnapshotIndex() <= division.getInfo().getLastAppliedIndex()) {
+      // Ratis never ends the pause for an installation that its leader has abandoned.
+      ((RatisStateMachine) division.getStateMachine()).endPause();
+    }
     TermIndex last = TermIndex.valueOf(entries.getLast());
     if (division.getRaftConf().getLogEntryIndex() > last.getIndex() && log.contains(last)) {
       // Ratis would forget the later list of voters, although the log keeps its entry.

@@ -115,8 +115,15 @@ final class RatisStateMachine extends BaseStateMachine {
       runOnLoop(Executors.callable(listener.decodeSnapshot(state)));
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
-    getLifeCycle().transition(LifeCycle.State.STARTING);
-    getLifeCycle().transition(LifeCycle.State.RUNNING);
+    endPause();
+  }
+
+  /** Permits snapshots again. Ratis needs the pause until it has loaded an installed snapshot. */
+  void endPause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.NEW, LifeCycle.State.STARTING)
+        || getLifeCycle().compareAndTransition(LifeCycle.State.PAUSED, LifeCycle.State.STARTING)) {
+      getLifeCycle().transition(LifeCycle.State.RUNNING);
+    }
   }
 
   /** Replaces the appender's own warning, which repeats for every entry. */

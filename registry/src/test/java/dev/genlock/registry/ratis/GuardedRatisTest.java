@@ -1,7 +1,5 @@
 package dev.genlock.registry.ratis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.apache.ratis.util.LifeCycle;
 import static dev.genlock.registry.ratis.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,6 +31,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,7 +121,6 @@ class GuardedRatisTest {
 
   /** A paused state machine takes no snapshot, so the log would grow until the next restart. */
   @Test
-  @ExpectedToFail("abandoned-installation-ends-snapshots")
   void followerThatCatchesUpFromTheLogEndsThePauseOfAnAbandonedSnapshot() throws Exception {
     Voter follower = new Voter(0);
     LogEntryProto voters = createVotersEntry(1, 0, 5);
@@ -265,8 +263,8 @@ class GuardedRatisTest {
           .isEqualTo(entries.length == 0 ? -1 : entries[entries.length - 1].getIndex());
     }
 
-    InstallSnapshotResult installSnapshot(long term, long lastIndex, LogEntryProto voters, boolean isLastChunk)
-        throws Exception {
+    InstallSnapshotResult installSnapshot(
+        long term, long lastIndex, LogEntryProto voters, boolean isLastChunk) throws Exception {
       byte[] content = Checksums.addChecksum(new byte[0]);
       FileChunkProto.Builder file =
           FileChunkProto.newBuilder()
