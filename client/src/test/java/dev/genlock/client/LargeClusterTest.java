@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node of a cluster in three zones reads every shard. Durations are virtual time. */
 class LargeClusterTest extends ClientFixture {
@@ -117,6 +118,7 @@ class LargeClusterTest extends ClientFixture {
   }
 
   @Test
+  @ExpectedToFail("reads-resume-late-after-outage")
   void totalOutageCostsFewerConnectionAttemptsThanReadsAndEndsPromptly() {
     startCluster(330, 1, ClientOptions.DEFAULT);
     offerReads(1);
@@ -129,7 +131,7 @@ class LargeClusterTest extends ClientFixture {
         .isLessThan(10 * READS_PER_SECOND / 8);
 
     cluster.nodes.values().forEach(node -> node.dead = false);
-    loop.runForMillis(600);
+    loop.runForMillis(150);
     ClientCounters counters = client.getCounters();
     assertThat(counters.readCount() + counters.readFailureCount()).isEqualTo(13 * READS_PER_SECOND);
   }

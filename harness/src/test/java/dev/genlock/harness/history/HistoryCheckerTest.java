@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test extends a correct history in which manifest "old" is active. Times are in seconds. */
@@ -375,6 +376,23 @@ class HistoryCheckerTest {
     assertThat(check()).containsExactly(Promise.LIVENESS);
 
     add(end + 1, end + 2, load, null);
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("liveness-checker-ignores-shared-success")
+  void countsASuccessfulLoadInEveryQuietPeriodThatContainsIt() {
+    Operation period = operations.getLast();
+    long start = period.invokeNanos() / 1_000_000_000;
+    long end = period.completeNanos() / 1_000_000_000;
+    DataCall.Replace load =
+        new DataCall.Replace(ORACLE.getSource(VIEW, 1), 0, 0, 0, 0, 0, List.of());
+    add(start - 2, end, new QuietPeriod(), null);
+    add(start, end + 5, new QuietPeriod(), null);
+    add(start - 2, start - 1, load, ErrorCode.CONFLICT);
+    assertThat(check()).containsExactly(Promise.LIVENESS);
+
+    add(start, end, load, null);
     assertThat(check()).isEmpty();
   }
 

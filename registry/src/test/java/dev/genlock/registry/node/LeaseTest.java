@@ -17,6 +17,7 @@ import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaseTest {
   private final TestRegistry registry = new TestRegistry(3);
@@ -77,6 +78,34 @@ class LeaseTest {
             0, "n0", store.getIncarnation(), knownEpoch, 0, List.of(), List.of(), false));
     registry.loop.runForMillis(20);
     return store.getReceived(RegistryMessage.LeaseGrant.class).getFirst().deltas();
+  }
+
+  @Test
+  @ExpectedToFail("delayed-heartbeat-replaces-newer")
+  void delayedHeartbeatDoesNotReplaceANewerMemoryReport() {
+    long delayedRequestId = store.requestLease();
+    store.memoryUsedBytes = 5;
+    store.requestLease();
+
+    store.sendMessage(
+        new NodeMessage.LeaseRequest(
+            delayedRequestId, "n0", store.getIncarnation(), 0, 900, List.of(), List.of(), false));
+
+    assertThat(getMemoryUsedBytes()).isEqualTo(5);
+  }
+
+  @Test
+  void heartbeatsOfARestartedNodeCountAlthoughTheirIdsAreLower() {
+    registry.loop.runForMillis(30_000);
+    registry.restartStore("n0", store.getRegistration().diskId()).memoryUsedBytes = 5;
+    registry.loop.runForMillis(5000);
+
+    assertThat(registry.isLive("n0")).isTrue();
+    assertThat(getMemoryUsedBytes()).isEqualTo(5);
+  }
+
+  private long getMemoryUsedBytes() {
+    return registry.getHost().describeNodes().storeNodes().getFirst().memoryUsedBytes();
   }
 
   @Test
