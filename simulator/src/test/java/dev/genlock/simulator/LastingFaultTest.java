@@ -52,6 +52,41 @@ class LastingFaultTest extends SourceClusterFixture {
     assertThat(scheduler.getCounters()).containsEntry("consensus.election", electionCount);
   }
 
+  @Test
+  @ExpectedToFail("deferred-registrations-cause-elections")
+  void restartOfMostStoresCausesNoElection() {
+    assertRestartCausesNoElection();
+  }
+
+  @Test
+  @ExpectedToFail("deferred-registrations-cause-elections")
+  void restartOfMostStoresCausesNoElectionAmongFiveVoters() {
+    registryNodeCount = 5;
+    assertRestartCausesNoElection();
+  }
+
+  /** The leader defers the registrations until it can tell whether the third node has failed. */
+  private void assertRestartCausesNoElection() {
+    startCluster(3);
+    long electionCount = scheduler.getCounters().get("consensus.election");
+    getStore(1).crash(true, 0);
+    getStore(2).crash(true, 0);
+    getStore(3).getHost().stopProcess(true);
+
+    assertWritesSucceedWithin(10_000);
+    assertThat(scheduler.getCounters()).containsEntry("consensus.election", electionCount);
+  }
+
+  @Test
+  void registryLeaderWhoseDiskHangsWhileAllStoresRestartIsReplaced() {
+    startCluster(3);
+    cluster.storeServers.forEach(store -> store.crash(true, 500_000_000));
+    runForMillis(400);
+    cluster.consensus.hangDisk(cluster.consensus.findLeaderHost());
+
+    assertWritesSucceedWithin(10_000);
+  }
+
   /** The ways in which a node that reaches the registry can be lost to its peers. */
   enum PeerCut {
     BOTH_DIRECTIONS,

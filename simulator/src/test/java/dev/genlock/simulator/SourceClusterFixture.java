@@ -39,6 +39,7 @@ abstract class SourceClusterFixture {
   SimulatedCluster cluster;
   GenlockClient client;
   SourceWriter writer;
+  int registryNodeCount = 3;
   int replicationFactor = 3;
   Runnable runWhenStaged = () -> {};
 
@@ -48,16 +49,16 @@ abstract class SourceClusterFixture {
   }
 
   void startCluster(int storeCount) {
-    startCluster(storeCount, 1L << 32, 3);
+    startCluster(storeCount, 1L << 32, registryNodeCount);
   }
 
-  /** The store nodes are given the first {@code knownRegistryCount} of three registry addresses. */
+  /** The store nodes are given the first {@code knownRegistryCount} registry addresses. */
   void startCluster(int storeCount, long memoryLimitBytes, int knownRegistryCount) {
     cluster =
         new SimulatedCluster(
             scheduler,
             new ClusterShape(
-                3,
+                registryNodeCount,
                 0,
                 replicationFactor,
                 1,
