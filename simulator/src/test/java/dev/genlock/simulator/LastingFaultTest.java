@@ -53,13 +53,11 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("deferred-registrations-cause-elections")
   void restartOfMostStoresCausesNoElection() {
     assertRestartCausesNoElection();
   }
 
   @Test
-  @ExpectedToFail("deferred-registrations-cause-elections")
   void restartOfMostStoresCausesNoElectionAmongFiveVoters() {
     registryNodeCount = 5;
     assertRestartCausesNoElection();

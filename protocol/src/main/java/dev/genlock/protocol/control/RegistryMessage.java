@@ -82,7 +82,7 @@ public sealed interface RegistryMessage {
    */
   record Voters(List<Address> addresses) implements RegistryMessage {}
 
-  /** A hint to renew at once. */
+  /** A hint to renew at once. With epoch 0 it only shows that a registration is queued. */
   record EpochNotice(long epoch) implements RegistryMessage {}
 
   /**

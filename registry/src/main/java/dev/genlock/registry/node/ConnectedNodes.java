@@ -36,10 +36,12 @@ final class ConnectedNodes {
       Map<Integer, NodeStatus> parts,
       Consumer<@Nullable NodeStatus> onReply) {}
 
+  private record Heartbeat(long incarnation, long requestId, long memoryUsedBytes) {}
+
   private final EventLoop loop;
   private final Map<String, NodeConnection> connections = new TreeMap<>();
   private final Map<Long, StatusCall> statusCalls = new TreeMap<>();
-  private final Map<String, Long> memoryUsedBytes = new HashMap<>();
+  private final Map<String, Heartbeat> newestHeartbeats = new HashMap<>();
   private final ArrayDeque<Runnable> queuedStatusRequests = new ArrayDeque<>();
   private final Map<Long, EventLoop.Timer> statusWindow = new HashMap<>();
   private long nextRequestId = 1;
@@ -63,21 +65,35 @@ final class ConnectedNodes {
 
   /** A figure from an earlier term can be arbitrarily old. */
   void clearMemoryUse() {
-    memoryUsedBytes.clear();
+    newestHeartbeats.clear();
   }
 
   /** The node has restarted, so its last figure describes another process. */
   void clearMemoryUse(String nodeId) {
-    memoryUsedBytes.remove(nodeId);
+    newestHeartbeats.remove(nodeId);
   }
 
-  void recordMemoryUse(String nodeId, long byteCount) {
-    memoryUsedBytes.put(nodeId, byteCount);
+  /**
+   * Returns false if a later request of the node's process has arrived before, as it can when an
+   * abandoned connection delivers its frames after a cut.
+   */
+  boolean tryRecordHeartbeat(NodeMessage.LeaseRequest request) {
+    Heartbeat newest = newestHeartbeats.get(request.nodeId());
+    if (newest != null
+        && newest.incarnation == request.incarnation()
+        && newest.requestId > request.requestId()) {
+      return false;
+    }
+    newestHeartbeats.put(
+        request.nodeId(),
+        new Heartbeat(request.incarnation(), request.requestId(), request.memoryUsedBytes()));
+    return true;
   }
 
-  /** Returns the value in the node's last heartbeat, or 0. */
+  /** Returns the value in the node's newest heartbeat, or 0. */
   long getMemoryUsedBytes(String nodeId) {
-    return memoryUsedBytes.getOrDefault(nodeId, 0L);
+    Heartbeat newest = newestHeartbeats.get(nodeId);
+    return newest == null ? 0 : newest.memoryUsedBytes;
   }
 
   /** Returns true if the closed {@code connection} was the current one of its node. */

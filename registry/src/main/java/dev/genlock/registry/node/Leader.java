@@ -168,8 +168,9 @@ final class Leader {
       return false;
     }
     connectedNodes.bind(node, connection);
-    detector.onHeartbeat(node, request.stalls());
-    connectedNodes.recordMemoryUse(node.id(), request.memoryUsedBytes());
+    if (connectedNodes.tryRecordHeartbeat(request)) {
+      detector.onHeartbeat(node, request.stalls());
+    }
     return true;
   }
 
@@ -239,6 +240,11 @@ final class Leader {
       detector.onSuccessorStarted(previous);
     }
     registrations.put(request.nodeId(), registration);
+    if (!proposer.isStalled()) {
+      // The registration may wait for seconds. Without an answer the node would turn to the
+      // followers, which take that for a failure of this leader.
+      connection.send(new RegistryMessage.EpochNotice(0));
+    }
     scheduleFlush();
   }
 

@@ -17,7 +17,6 @@ import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaseTest {
   private final TestRegistry registry = new TestRegistry(3);
@@ -81,7 +80,6 @@ class LeaseTest {
   }
 
   @Test
-  @ExpectedToFail("delayed-heartbeat-replaces-newer")
   void delayedHeartbeatDoesNotReplaceANewerMemoryReport() {
     long delayedRequestId = store.requestLease();
     store.memoryUsedBytes = 5;
