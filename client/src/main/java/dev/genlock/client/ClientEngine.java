@@ -68,7 +68,7 @@ final class ClientEngine
 
   private void maintainLinks() {
     if (!context.isClosed()) {
-      topology.maintainLinks(context.loop.getNanoTime());
+      topology.maintainLinks(context.loop.getNanoTime(), !reads.isReconnecting());
       context.loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainLinks);
     }
   }

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node of a cluster in three zones reads every shard. Durations are virtual time. */
 class LargeClusterTest extends ClientFixture {
@@ -118,7 +117,6 @@ class LargeClusterTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("reads-resume-late-after-outage")
   void totalOutageCostsFewerConnectionAttemptsThanReadsAndEndsPromptly() {
     startCluster(330, 1, ClientOptions.DEFAULT);
     offerReads(1);

@@ -504,6 +504,11 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     waiting.handleRecovery(link);
   }
 
+  /** Returns whether waiting reads are opening connections in a total outage. */
+  public boolean isReconnecting() {
+    return waiting.isReconnecting();
+  }
+
   /** Fails every call, after the client has been marked closed. */
   public void close() {
     GenlockException error = ClientContext.createClosedError(ErrorCode.UNAVAILABLE);

@@ -28,8 +28,11 @@ final class WaitingReads {
   private static final long MIN_PROBE_DELAY_NANOS = 2_000_000L;
   private static final long MAX_PROBE_DELAY_NANOS = 100_000_000L;
 
-  /** While no node supplies updates, most probes would be connection attempts, which are costly. */
-  private static final long MAX_DISCONNECTED_PROBE_DELAY_NANOS = 800_000_000L;
+  /**
+   * While no node supplies updates, most probes are connection attempts, which are costly. Even
+   * intervals give the shortest wait for their number, and the earlier jitter spreads the clients.
+   */
+  private static final long MAX_DISCONNECTED_PROBE_DELAY_NANOS = 125_000_000L;
 
   /** Continues or ends a call that has waited. */
   interface Listener {
@@ -135,14 +138,19 @@ final class WaitingReads {
     }
   }
 
+  /** Returns whether the probes of blocked calls are opening connections in a total outage. */
+  boolean isReconnecting() {
+    return probeScheduled && !subscription.isConnected();
+  }
+
   private void scheduleProbe() {
     if (!probeScheduled) {
       probeScheduled = true;
-      long maxDelayNanos =
-          subscription.isConnected() ? MAX_PROBE_DELAY_NANOS : MAX_DISCONNECTED_PROBE_DELAY_NANOS;
+      long maxBackoffNanos = subscription.isConnected() ? MAX_PROBE_DELAY_NANOS : Long.MAX_VALUE;
+      long backoffNanos =
+          context.computeBackoffNanos(probeCount++, MIN_PROBE_DELAY_NANOS, maxBackoffNanos);
       context.loop.schedule(
-          context.computeBackoffNanos(probeCount++, MIN_PROBE_DELAY_NANOS, maxDelayNanos),
-          this::probeNextShard);
+          Math.min(backoffNanos, MAX_DISCONNECTED_PROBE_DELAY_NANOS), this::probeNextShard);
     }
   }
 

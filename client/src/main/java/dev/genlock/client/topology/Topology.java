@@ -234,8 +234,12 @@ public final class Topology {
     shard.primary = location == null ? null : nodes.get(location.primary());
   }
 
-  /** Probes suspect nodes, closes idle connections, and forgets the links of removed nodes. */
-  public void maintainLinks(long nowNanos) {
+  /**
+   * Probes suspect nodes, closes idle connections, and forgets the links of removed nodes.
+   *
+   * @param mayConnect whether a probe may open a connection
+   */
+  public void maintainLinks(long nowNanos, boolean mayConnect) {
     Set<Address> knownAddresses = new HashSet<>(seeds);
     nodes.values().forEach(node -> knownAddresses.add(node.clientAddress()));
     List<NodeLink> suspectLinks = new ArrayList<>();
@@ -244,7 +248,7 @@ public final class Topology {
         link.expireIdleState(nowNanos);
         if (!link.isOpen() && !knownAddresses.contains(link.address)) {
           links.remove(link.address);
-        } else if (link.isLive() && link.health.isSuspect()) {
+        } else if (link.isLive() && link.health.isSuspect() && (mayConnect || link.isOpen())) {
           suspectLinks.add(link);
         }
       }
