@@ -49,7 +49,7 @@ final class LivenessChecker {
         continue;
       }
       String kind = findKind(operation.call());
-      if (kind != null && isOwnCall(operation, period, periods)) {
+      if (kind != null && (operation.succeeded() || isOwnCall(operation, period, periods))) {
         succeededByKind.merge(kind, operation.succeeded(), Boolean::logicalOr);
       }
       if (operation.hasUnknownOutcome() || operation.error() == ErrorCode.CLOCK_SKEW) {
@@ -65,8 +65,8 @@ final class LivenessChecker {
   }
 
   /**
-   * Each process has a period of its own. Some calls are refused by design, so a call counts only
-   * in the period that ends last of those that contain it. Reads and writes count in all.
+   * Each process has a period of its own. Some calls are refused by design, so a refusal counts
+   * only in the period that ends last of those that contain it. Reads and writes count in all.
    */
   private static boolean isOwnCall(Operation operation, Operation period, List<Operation> periods) {
     return operation.call() instanceof Read
