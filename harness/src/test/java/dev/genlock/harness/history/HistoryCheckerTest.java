@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test extends a correct history in which manifest "old" is active. Times are in seconds. */
@@ -380,7 +379,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-  @ExpectedToFail("liveness-checker-ignores-shared-success")
   void countsASuccessfulLoadInEveryQuietPeriodThatContainsIt() {
     Operation period = operations.getLast();
     long start = period.invokeNanos() / 1_000_000_000;
