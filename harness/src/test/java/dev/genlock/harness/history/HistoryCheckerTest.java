@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test extends a correct history in which manifest "old" is active. Times are in seconds. */
 class HistoryCheckerTest {
@@ -249,6 +250,22 @@ class HistoryCheckerTest {
   void expectsRollbackToPassAnAbandonedRouteWithoutRestoringIt() {
     AdminRequest.Rollback rollback = new AdminRequest.Rollback(DEPLOYMENTS, null, null, false);
     promote(4, 20, "either");
+    change(6, 21, new AdminRequest.PromoteView(VIEW, 2, null, null));
+    change(8, 22, new AdminRequest.PromoteView(VIEW, 1, null, null));
+    change(10, 23, rollback);
+    change(12, 24, rollback);
+    read(14, 15, "either", 24, new RowRead(VIEW, 2, 1, FeatureStatus.NOT_FOUND, Long.MIN_VALUE, 0));
+    assertThat(check()).isEmpty();
+    read(14, 15, "either", 24, missing());
+    assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  @ExpectedToFail("route-model-restores-left-inactive-route")
+  void expectsRollbackToPassAnAbandonedRouteOfAnInactiveManifest() {
+    AdminRequest.Rollback rollback = new AdminRequest.Rollback(DEPLOYMENTS, null, null, false);
+    promote(4, 19, "new");
+    change(5, 20, new AdminRequest.Admit(Map.of("eta", "either"), null));
     change(6, 21, new AdminRequest.PromoteView(VIEW, 2, null, null));
     change(8, 22, new AdminRequest.PromoteView(VIEW, 1, null, null));
     change(10, 23, rollback);
