@@ -55,19 +55,33 @@ record RouteModel(
           active == null
               ? replacedRoutes
               : replacedRoutes.plus(active.manifestId, active.generations);
-      return Stream.concat(steps.stream(), Stream.of(new Step(active, saved, false))).toList();
+      return Stream.concat(steps.stream(), Stream.of(new Step(active, saved, HashTreePSet.empty())))
+          .toList();
     }
   }
 
   record ActiveRoute(String manifestId, List<GenerationName> generations) {}
 
-  /** What one promotion replaced. It is abandoned once a rollback has left the same route. */
+  /**
+   * What one promotion replaced.
+   *
+   * @param abandonedManifestIds those of {@code replacedRoutes} that a rollback has left since
+   */
   record Step(
       @Nullable ActiveRoute active,
       PSortedMap<String, List<GenerationName>> replacedRoutes,
-      boolean abandoned) {
-    Step abandon() {
-      return new Step(active, replacedRoutes, true);
+      PSet<String> abandonedManifestIds) {
+    boolean isAbandoned() {
+      return active != null && abandonedManifestIds.contains(active.manifestId);
+    }
+
+    Step abandon(List<ActiveRoute> leftRoutes) {
+      List<String> manifestIds =
+          leftRoutes.stream()
+              .filter(left -> left.generations.equals(replacedRoutes.get(left.manifestId)))
+              .map(ActiveRoute::manifestId)
+              .toList();
+      return new Step(active, replacedRoutes, abandonedManifestIds.plusAll(manifestIds));
     }
   }
 
@@ -179,6 +193,7 @@ record RouteModel(
    */
   private static DeploymentState rollBack(DeploymentState old, boolean revoke) {
     List<ActiveRoute> leftRoutes = new ArrayList<>();
+    List<ActiveRoute> leftInactiveRoutes = new ArrayList<>();
     ActiveRoute active = old.findActiveRoute();
     PSortedMap<String, List<GenerationName>> routes = old.routes;
     for (int index = old.steps.size() - 1; index >= 0; index--) {
@@ -188,13 +203,15 @@ record RouteModel(
       }
       active = step.active;
       for (Map.Entry<String, List<GenerationName>> entry : step.replacedRoutes.entrySet()) {
-        boolean abandoned =
-            step.abandoned && active != null && active.manifestId.equals(entry.getKey());
-        if (!abandoned && routes.containsKey(entry.getKey())) {
+        List<GenerationName> current = routes.get(entry.getKey());
+        if (current != null && !step.abandonedManifestIds.contains(entry.getKey())) {
+          if (active == null || !active.manifestId.equals(entry.getKey())) {
+            leftInactiveRoutes.add(new ActiveRoute(entry.getKey(), current));
+          }
           routes = routes.plus(entry.getKey(), entry.getValue());
         }
       }
-      if (step.abandoned || (active == null && old.activeManifestId != null)) {
+      if (step.isAbandoned() || (active == null && old.activeManifestId != null)) {
         continue;
       }
       String activeId = active == null ? null : active.manifestId;
@@ -208,15 +225,19 @@ record RouteModel(
         restored = restored.plus(replaced.manifestId, replaced.generations);
       }
       leftRoutes.removeAll(Collections.singleton(active));
+      List<ActiveRoute> abandonedRoutes = new ArrayList<>(leftRoutes);
+      for (ActiveRoute left : leftInactiveRoutes) {
+        if (!left.generations.equals(restored.get(left.manifestId))) {
+          abandonedRoutes.add(left);
+        }
+      }
       for (ActiveRoute left : leftRoutes) {
         if (revoke && !left.manifestId.equals(activeId)) {
           restored = restored.minus(left.manifestId);
         }
       }
       List<Step> steps =
-          old.steps.subList(0, index).stream()
-              .map(kept -> leftRoutes.contains(kept.active) ? kept.abandon() : kept)
-              .toList();
+          old.steps.subList(0, index).stream().map(kept -> kept.abandon(abandonedRoutes)).toList();
       return new DeploymentState(activeId, restored, steps);
     }
     return old;

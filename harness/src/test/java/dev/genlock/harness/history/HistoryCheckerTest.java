@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test extends a correct history in which manifest "old" is active. Times are in seconds. */
 class HistoryCheckerTest {
@@ -261,7 +260,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-  @ExpectedToFail("route-model-restores-left-inactive-route")
   void expectsRollbackToPassAnAbandonedRouteOfAnInactiveManifest() {
     AdminRequest.Rollback rollback = new AdminRequest.Rollback(DEPLOYMENTS, null, null, false);
     promote(4, 19, "new");
