@@ -13,6 +13,7 @@ import grpc
 import pytest
 
 import genlock
+from genlock._errors import convert_rpc_error
 from genlock._proto import feature_service_pb2 as messages
 
 MANIFEST = genlock.Manifest("id", (), (), "")
@@ -192,3 +193,12 @@ def test_async_client_may_be_created_before_its_event_loop(gateway):
             return await client.open_reader("model", MANIFEST)
 
     assert asyncio.run(open_reader()).key_names == ()
+
+
+@pytest.mark.xfail(strict=True, reason="reset-stream-hides-unknown-outcome")
+@pytest.mark.parametrize("status", [grpc.StatusCode.INTERNAL, grpc.StatusCode.UNKNOWN])
+def test_change_whose_stream_was_reset_has_an_unknown_outcome(status):
+    error = grpc.aio.AioRpcError(status, grpc.aio.Metadata(), grpc.aio.Metadata(), "RST_STREAM")
+
+    assert convert_rpc_error(error, "gateway", is_change=True).code == "OUTCOME_UNKNOWN"
+    assert convert_rpc_error(error, "gateway", is_change=False).code == "INTERNAL"
