@@ -195,7 +195,6 @@ def test_async_client_may_be_created_before_its_event_loop(gateway):
     assert asyncio.run(open_reader()).key_names == ()
 
 
-@pytest.mark.xfail(strict=True, reason="reset-stream-hides-unknown-outcome")
 @pytest.mark.parametrize("status", [grpc.StatusCode.INTERNAL, grpc.StatusCode.UNKNOWN])
 def test_change_whose_stream_was_reset_has_an_unknown_outcome(status):
     error = grpc.aio.AioRpcError(status, grpc.aio.Metadata(), grpc.aio.Metadata(), "RST_STREAM")

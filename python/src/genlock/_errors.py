@@ -69,6 +69,7 @@ def convert_rpc_error(error: Any, url: str, *, is_change: bool) -> GenlockError:
     if "status: 413" in (error.details() or ""):
         return GenlockError("LIMIT_EXCEEDED", f"gateway {url}: the request exceeds 16 MiB")
     code = _CODES_BY_GRPC_STATUS.get(error.code().name, "INTERNAL")
-    if is_change and code in _RETRYABLE_CODES:
+    # gRPC reports most resets of a stream, such as a proxy's, as INTERNAL.
+    if is_change and (code in _RETRYABLE_CODES or code == "INTERNAL"):
         code = "OUTCOME_UNKNOWN"
     return GenlockError(code, f"gateway {url}: {error.details()}")
