@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Progress that was recorded at cluster version 2, where stats@1 has positions 0 to 10. */
 class ContinuityUpgradeTest extends ContinuityFixture {
@@ -23,6 +25,16 @@ class ContinuityUpgradeTest extends ContinuityFixture {
     upgradeAndReloadSnapshot();
     assertCanRollBack();
     repeatEveryMinute(15, () -> checkpointRange(2, "kafka", PARTITION, 5, 30));
+    assertCanRollBack();
+  }
+
+  @Test
+  @ExpectedToFail("second-node-retracts-records-from-before-upgrade")
+  void feederRetractsNothingThatTheOldWriterDeliveredBeforeTheUpgrade() {
+    upgradeAndReloadSnapshot();
+    checkpointRange(1, "kafka", PARTITION, 0, 10);
+    checkpointRange(2, "kafka", PARTITION, 2, 6);
+    checkpointRange(2, "kafka", PARTITION, 2, 10, new SkippedPositions(PARTITION, 4, 8));
     assertCanRollBack();
   }
 
