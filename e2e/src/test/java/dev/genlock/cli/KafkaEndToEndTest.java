@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the rows, positions and gaps that ingestion from a real broker produces. */
 class KafkaEndToEndTest extends KafkaFixture {
@@ -71,7 +70,6 @@ class KafkaEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("old-record-hides-expired-partition")
   void recordsThatExpiredSinceALoadAreAGapDespiteAnOlderPartition() throws Exception {
     createTopic(2, Map.of());
     Instant loadTime = now.minusSeconds(600);

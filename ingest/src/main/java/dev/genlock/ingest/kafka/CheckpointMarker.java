@@ -10,8 +10,7 @@ import java.util.List;
  * so registry and ingest nodes of version 0.2.0 accept it during a rolling upgrade.
  */
 record CheckpointMarker(Kind kind, String partition, long offset, long value) {
-  private static final int KIND_BIT_COUNT = 4;
-  private static final int KIND_MASK = (1 << KIND_BIT_COUNT) - 1;
+  private static final int KIND_BIT_COUNT = CreatedTimeBase.MARKER_NUMBER_BIT_COUNT;
 
   static final long MAX_VALUE = Long.MAX_VALUE >> KIND_BIT_COUNT;
 
@@ -27,7 +26,9 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     /** The record at the offset had this timestamp in milliseconds, too far ahead to be a base. */
     FUTURE_TIMESTAMP(5),
     /** The rejections of the topic that count towards a gap. */
-    REJECTION_COUNT(6);
+    REJECTION_COUNT(6),
+    /** The time in microseconds from which a new writer reads every record of the topic. */
+    COMPLETE_SINCE(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER);
 
     private final int number;
 
@@ -42,11 +43,11 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
 
   static List<CheckpointMarker> decodeMarkers(List<CreatedTimeBase> bases, Kind kind) {
     return bases.stream()
-        .filter(base -> isMarker(base) && (-base.baseMicros() & KIND_MASK) == kind.number)
+        .filter(base -> base.hasMarkerNumber(kind.number))
         .map(
             base ->
                 new CheckpointMarker(
-                    kind, base.partition(), base.position(), -base.baseMicros() >> KIND_BIT_COUNT))
+                    kind, base.partition(), base.position(), base.decodeMarkerValue()))
         .toList();
   }
 

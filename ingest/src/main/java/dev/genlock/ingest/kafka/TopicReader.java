@@ -84,6 +84,7 @@ final class TopicReader implements AutoCloseable {
   private Map<String, Long> resumeStarts = Map.of();
   private long resumeWatermarkMillis;
   private long storedDataMicros;
+  private @Nullable CheckpointMarker completeSince;
   private @Nullable String namePrefix;
   private boolean positionsValid;
   private @Nullable Duration deleteRetention;
@@ -136,6 +137,7 @@ final class TopicReader implements AutoCloseable {
     } else if (!namePrefix.equals(prefix)) {
       resumePositions = getPositions();
       cursors.clear();
+      completeSince = null;
       truncatedPartitions.clear();
       outOfRangeOffsets.clear();
       closeConsumer();
@@ -261,8 +263,9 @@ final class TopicReader implements AutoCloseable {
 
   List<CheckpointMarker> getMarkers() {
     Map<Boolean, List<CheckpointMarker>> markers =
-        cursors.values().stream()
-            .flatMap(cursor -> cursor.getMarkers().stream())
+        Stream.concat(
+                Stream.ofNullable(completeSince),
+                cursors.values().stream().flatMap(cursor -> cursor.getMarkers().stream()))
             .collect(
                 Collectors.partitioningBy(
                     marker -> marker.kind() == CheckpointMarker.Kind.FUTURE_TIMESTAMP));
@@ -310,12 +313,19 @@ final class TopicReader implements AutoCloseable {
                 : Math.clamp(first.offset(), offset, range.endOffset());
       }
       // Retention may have deleted records between the start time and the log's first record.
+      long firstMillis = TimeUnit.MICROSECONDS.toMillis(clusterMicros);
       if (startTime != null && (offset == 0 || offset > range.startOffset())) {
-        oldestMillis = Math.min(oldestMillis, startTime.toEpochMilli());
+        firstMillis = Math.clamp(startTime.toEpochMilli(), 0, firstMillis);
       } else if (offset < range.endOffset()) {
-        oldestMillis = Math.min(oldestMillis, first.timestamp());
+        firstMillis = Math.clamp(first.timestamp(), 0, firstMillis);
       }
+      oldestMillis = Math.min(oldestMillis, firstMillis);
       String name = prefix + entry.getKey().partition();
+      long firstMicros = TimeUnit.MILLISECONDS.toMicros(firstMillis);
+      if (offset > 0 && (completeSince == null || firstMicros > completeSince.value())) {
+        completeSince =
+            new CheckpointMarker(CheckpointMarker.Kind.COMPLETE_SINCE, name, offset, firstMicros);
+      }
       PartitionCursor cursor = addCursor(entry.getKey(), name, offset);
       cursor.setStartOffset(source.projectionIds().isEmpty() ? offset : range.endOffset());
       // The bases tell how far the source's other writers have saved this partition's rows.

@@ -8,6 +8,20 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   /** A negative base bounds nothing, and serves as a marker. This is the number of one kind. */
   public static final int UNSAVED_MARKER_NUMBER = 4;
 
+  /** The marker of a time in microseconds before which a new writer may lack expired records. */
+  public static final int COMPLETE_SINCE_MARKER_NUMBER = 7;
+
+  /** The low bits of a marker's negated base are its number, and the others its value. */
+  public static final int MARKER_NUMBER_BIT_COUNT = 4;
+
+  public boolean hasMarkerNumber(int number) {
+    return baseMicros < 0 && (-baseMicros & ((1 << MARKER_NUMBER_BIT_COUNT) - 1)) == number;
+  }
+
+  public long decodeMarkerValue() {
+    return -baseMicros >> MARKER_NUMBER_BIT_COUNT;
+  }
+
   /** Returns the marker that rows after {@code position} may be saved without their bases. */
   public static CreatedTimeBase createUnsavedMarker(String partition, long position) {
     return new CreatedTimeBase(partition, position, -UNSAVED_MARKER_NUMBER);

@@ -7,7 +7,6 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Progress that was recorded at cluster version 2, where stats@1 has positions 0 to 10. */
 class ContinuityUpgradeTest extends ContinuityFixture {
@@ -29,7 +28,6 @@ class ContinuityUpgradeTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("second-node-retracts-records-from-before-upgrade")
   void feederRetractsNothingThatTheOldWriterDeliveredBeforeTheUpgrade() {
     upgradeAndReloadSnapshot();
     checkpointRange(1, "kafka", PARTITION, 0, 10);

@@ -57,7 +57,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("feeder-topic-change-gaps-old-generation")
   void feederThatLeavesAnEmptyTopicForThatOfTheOldWriterLeavesNoGap() {
     checkpointRange(1, "kafka", PARTITION, 0, 10);
     changeTopicOfFeeder(0);
@@ -136,6 +135,18 @@ class InputContinuityTest extends ContinuityFixture {
       assertNotMaintained("lagging", "task");
     }
     call(new CloseWriter("stats", 1, "task", 0));
+    assertCanRollBack();
+  }
+
+  @Test
+  @ExpectedToFail("close-before-first-checkpoint-ends-lag")
+  void lateSessionWithoutACheckpointStillLagsAfterItsOwnClose() {
+    long token = openWriter(1, "task");
+    repeatEveryMinute(11, () -> push(1));
+    call(new CloseWriter("stats", 1, "task", token));
+    assertNotMaintained("lagging", "task");
+
+    checkpointRange(1, "task", PARTITION, 0, 10);
     assertCanRollBack();
   }
 

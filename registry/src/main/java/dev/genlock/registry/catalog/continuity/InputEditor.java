@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.continuity;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -92,8 +93,16 @@ public final class InputEditor {
   /** Records a checkpoint of a writer of this generation, or of one that feeds it. */
   public void addCheckpoint(WriterCheckpoint checkpoint) {
     Set<InputId> provenIds = findProvenInputs(checkpoint);
+    Set<InputId> withdrawnIds = new HashSet<>();
+    boolean followsOwnWriters = provenIds.stream().allMatch(this::hasOwnOpenWriter);
     for (InputState input : listInputs(checkpoint.writerId())) {
-      if (!provenIds.contains(input.id())) {
+      if (provenIds.contains(input.id())) {
+        continue;
+      }
+      if (followsOwnWriters && isEmptyInputOfFeeder(input, checkpoint.writerId())) {
+        withdrawnIds.add(input.id());
+        removeInput(input);
+      } else {
         releaseInput(input, checkpoint);
       }
     }
@@ -119,13 +128,31 @@ public final class InputEditor {
     progress.addStreamProgress(intervals);
     List<SkippedPositions> losses = new ArrayList<>();
     for (SkippedPositions loss : checkpoint.listUnknownLosses()) {
-      if (!tryDeferLoss(checkpoint, loss)) {
+      if (!withdrawnIds.contains(
+              InputId.ofPartition(checkpoint.writerId().name(), loss.partition()))
+          && !tryDeferLoss(checkpoint, loss)) {
         losses.add(loss);
       }
     }
     if (!losses.isEmpty()) {
       progress.addGap(createLossGap(checkpoint, losses));
     }
+  }
+
+  private boolean hasOwnOpenWriter(InputId id) {
+    InputState input = inputs.get(id);
+    return input != null
+        && input.writers().stream()
+            .anyMatch(writer -> writer.generation() == generation && isOpen.test(writer));
+  }
+
+  /** Returns whether only {@code writer} of a feeder has read {@code input}, without any record. */
+  private boolean isEmptyInputOfFeeder(InputState input, WriterId writer) {
+    return writer.generation() != generation
+        && writer.equals(input.firstWriter())
+        && input.writers().equals(List.of(writer))
+        && input.positions() != null
+        && input.positions().nextPosition() == 0;
   }
 
   private Gap createLossGap(WriterCheckpoint checkpoint, List<SkippedPositions> losses) {
@@ -257,11 +284,20 @@ public final class InputEditor {
     if (before.streamMicros() != NONE || (isFeeder && checkpoint.hasLateStart())) {
       sinceMicros = progress.isLate(provenMicros, nowMicros) ? nowMicros : provenMicros;
     } else if (checkpoint.partitions().isEmpty() || checkpoint.hasLateStart()) {
-      sinceMicros = provenMicros;
+      sinceMicros = findCompleteSinceMicros(checkpoint.saved());
     } else {
       sinceMicros = NONE;
     }
     return Math.max(sinceMicros, before.covered().getLast().startMicros());
+  }
+
+  /** The first watermark is that of the oldest partition, whereas others may start later. */
+  private static long findCompleteSinceMicros(WriterState.Checkpoint checkpoint) {
+    return Objects.requireNonNullElse(checkpoint.createdTimeBases(), List.<CreatedTimeBase>of())
+        .stream()
+        .filter(base -> base.hasMarkerNumber(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER))
+        .mapToLong(CreatedTimeBase::decodeMarkerValue)
+        .reduce(checkpoint.provenMicros(), Math::max);
   }
 
   private List<InputState> listInputs(WriterId writer) {

@@ -80,7 +80,7 @@ public final class InputMigration {
               new InputState(
                   id, List.of(), true, writerId, sinceMicros, NONE, NONE, null, List.of()));
       if (id.partition() != null) {
-        input = input.withPositions(mergePositions(input, writer, id.partition()));
+        input = input.withPositions(mergePositions(input, writerId, writer, id.partition()));
       }
       List<WriterId> writers = new ArrayList<>(input.writers());
       writers.add(writerId);
@@ -91,11 +91,13 @@ public final class InputMigration {
   }
 
   private static DeliveredPositions mergePositions(
-      InputState input, WriterState writer, String partition) {
+      InputState input, WriterId writerId, WriterState writer, String partition) {
     long position = Objects.requireNonNull(writer.getPositions().get(partition));
     DeliveredPositions positions = input.positions();
     if (positions == null) {
-      return DeliveredPositions.startAt(position);
+      long start = Math.min(position, writer.getStartPositions().getOrDefault(partition, 0L));
+      return DeliveredPositions.startAt(position)
+          .addWriterRange(new WriterRange(writerId, start, position), false, input.writers());
     }
     long next = positions.nextPosition();
     long from = Math.min(position, writer.getStartPositions().getOrDefault(partition, next));
@@ -104,6 +106,7 @@ public final class InputMigration {
         .addMissing(
             new MissingRange(
                 next, from, Math.min(input.provenMicros(), endMicros), endMicros, writer.name()))
-        .addDelivered(from, position);
+        .addDelivered(from, position)
+        .addWriterRange(new WriterRange(writerId, from, position), false, input.writers());
   }
 }
