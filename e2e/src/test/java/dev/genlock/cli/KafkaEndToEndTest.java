@@ -72,12 +72,11 @@ class KafkaEndToEndTest extends KafkaFixture {
   @Test
   void recordsThatExpiredSinceALoadAreAGapDespiteAnOlderPartition() throws Exception {
     createTopic(2, Map.of());
-    Instant loadTime = now.minusSeconds(600);
-    String row = formatRow(1, loadTime, 10);
-    producer.send(new ProducerRecord<>(topic, 1, loadTime.toEpochMilli(), null, row)).get();
-    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), row);
-    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of", loadTime);
+    sendRow(1, 1, 10);
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), formatRow(1, now, 10));
+    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace");
     sendRow(0, 1, 20);
+    waitUntil(() -> assertThat(getSourceStatus().path("lagging").asBoolean()).isTrue());
     sendRow(0, 2, 30);
     deleteRecordsBefore(1);
 
