@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
 class RepeatedWriteTest {
@@ -108,6 +109,25 @@ class RepeatedWriteTest {
                 client.openViewReader("failed", 1).getVector(Map.of("shop_id", key)).getDouble(0))
             .isEqualTo(1);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("repeated-correction-keeps-future-row")
+  void repeatOfACorrectionThatSavedNothingReplacesAReplayedRow() {
+    gateway.applyDefinitions("replayed");
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("replayed");
+    List<Map<String, Object>> correction = List.of(createRow(7, 0, 1));
+    try (GenlockClient client = gateway.connectClient()) {
+      SourceWriter writer = client.openWriter("replayed", 1, null);
+      writer.write(List.of(createRow(7, 5, -1)));
+      assertThatThrownBy(() -> writer.overwritePart(correction, options, 1, Long.MAX_VALUE))
+          .hasMessageContaining("correctionEpoch");
+      writer.write(List.of(createRow(7, 5, -1)));
+
+      assertThat(writer.overwrite(correction, options).supersededRowCount()).isZero();
+
+      assertThat(readValue("replayed")).isEqualTo(1);
     }
   }
 
