@@ -11,3 +11,5 @@
 **Test.** `RepeatedWriteTest.repeatOfACorrectionThatSavedNothingKeepsOnlyTheRowsWrittenSince`, whose repeat also has a new epoch.
 
 **Cost.** Such a repeat adds an entry to the history.
+
+[One mechanism](repeated-corrections.md) later replaced this fix at cluster version 3.

@@ -13,3 +13,5 @@
 **Cost.** A correction whose parts reach several gateways has an entry for each. A program that speaks the wire protocol itself with a writer token can still omit the entry.
 
 **Rejected.** A check at the store: every correction would add its epoch to the image, and a bounded list would refuse slow corrections.
+
+[One mechanism](repeated-corrections.md) later replaced this fix at cluster version 3.

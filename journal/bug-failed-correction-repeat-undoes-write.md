@@ -11,3 +11,5 @@
 **Test.** `RepeatedWriteTest`.
 
 **Cost.** A new field of the write frame at cluster version 3. A later row whose `_created_time` precedes the first attempt is still replaced.
+
+[One mechanism](repeated-corrections.md) later replaced this fix at cluster version 3.

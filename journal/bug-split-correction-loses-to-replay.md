@@ -13,3 +13,5 @@ yields to rows that were created since.
 
 **Cost.** The rarer bug returns as `unsent-correction-part-undoes-write`: a part that only the repeat sends replaces later rows. Its test is expected
 to fail. A store cannot tell a replay from a later write by its created time.
+
+[One mechanism](repeated-corrections.md) later replaced this fix at cluster version 3.

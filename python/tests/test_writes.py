@@ -76,6 +76,7 @@ def test_first_attempt_of_a_split_correction_beats_a_concurrent_replay(
 ):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
     keys = [70, 80]
+    client.write_rows("parcels@1", create_rows(keys[1:], [-1], TIME + timedelta(days=1)))
     connection = client._client._connection
     call = connection.call
 
@@ -93,16 +94,7 @@ def test_first_attempt_of_a_split_correction_beats_a_concurrent_replay(
     assert read_values(*keys) == [1, 1]
 
 
-@pytest.mark.parametrize(
-    "overwrite",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="unsent-correction-part-undoes-write"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("overwrite", [False, True])
 def test_part_that_only_the_repeat_sends_keeps_later_writes(
     client, read_values, monkeypatch, overwrite
 ):

@@ -363,6 +363,18 @@ MUTATIONS = [
         "CorrectionTest#delayedCorrectionLosesToALaterOne",
     ),
     Mutation(
+        "correction-later-write",
+        [("RowMerger", "getCurrentArrivalEpoch() >= epoch", "false")],
+        "store",
+        "RepeatedCorrectionTest#lateAndRepeatedPartsEqualTheCorrectionAppliedOnce",
+    ),
+    Mutation(
+        "correction-later-replay",
+        [("RowMerger", "getOrderMicros() <= getCurrentOrderMicros()", "false")],
+        "store",
+        "RepeatedCorrectionTest#lateAndRepeatedPartsEqualTheCorrectionAppliedOnce",
+    ),
+    Mutation(
         "correction-repetition",
         [("RowMerger", "currentEpoch == epoch", "false")],
         "store",

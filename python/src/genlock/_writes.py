@@ -57,6 +57,7 @@ async def write_rows(
         source=name, generation=generation, revision=revision, overwrite=overwrite
     )
     table = pa.table(convert_columns(rows))
+    template.correction_row_count = table.num_rows if overwrite else 0
     parts = list(_split_rows(table))
     key = idempotency_key or (str(uuid.uuid4()) if overwrite else None)
 
@@ -64,12 +65,14 @@ async def write_rows(
         request = _create_request(template, part, dry_run)
         part_key = hashlib.sha256(f"{first_index}:{key!r}".encode()).hexdigest() if key else None
         try:
-            return await connection.call(
+            reply = await connection.call(
                 "WriteRows", request, timeout, is_change=not dry_run, idempotency_key=part_key
             )
         except GenlockError as error:
             located = _locate_write_error(error, first_index, dry_run)
             raise (add_retry_advice(located, key) if key and not dry_run else located) from None
+        template.correction_epoch = reply.correction_epoch or template.correction_epoch
+        return reply
 
     first_indexes = list(accumulate((part.num_rows for part in parts[:-1]), initial=0))
     # The gateway validates one request as a whole, and resolves its ties. Several need a dry run.
@@ -82,18 +85,17 @@ async def write_rows(
             part.filter(is_last[first_index : first_index + part.num_rows])
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
-        if key and not overwrite:
+        if key:
             template.record_key = True
             for part, first_index in zip(parts, first_indexes, strict=True):
                 await send_part(part, first_index, dry_run=True)
             template.record_key = False
     result = WriteResult(table.num_rows)
     result.superseded_row_count = table.num_rows - sum(part.num_rows for part in parts)
-    template.correction_row_count = table.num_rows if overwrite else 0
     for part, first_index in zip(parts, first_indexes, strict=True):
+        template.finish_correction = overwrite and 0 < first_index == first_indexes[-1]
         reply = await send_part(part, first_index, dry_run=False)
         result.superseded_row_count += reply.superseded_row_count
-        template.correction_epoch = reply.correction_epoch or template.correction_epoch
     return result
 
 

@@ -142,7 +142,7 @@ class GetVectorsResponse(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., lease_micros: _Optional[int] = ..., generations: _Optional[_Iterable[int]] = ..., statuses: _Optional[bytes] = ..., values: _Optional[_Iterable[_Union[Values, _Mapping]]] = ..., event_times: _Optional[bytes] = ..., explanations: _Optional[_Iterable[_Union[GetVectorsResponse.Explanation, _Mapping]]] = ...) -> None: ...
 
 class WriteRowsRequest(_message.Message):
-    __slots__ = ("source", "generation", "revision", "row_count", "columns", "dry_run", "overwrite", "correction_row_count", "correction_epoch", "record_key")
+    __slots__ = ("source", "generation", "revision", "row_count", "columns", "dry_run", "overwrite", "correction_row_count", "correction_epoch", "record_key", "finish_correction")
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
@@ -153,6 +153,7 @@ class WriteRowsRequest(_message.Message):
     CORRECTION_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     CORRECTION_EPOCH_FIELD_NUMBER: _ClassVar[int]
     RECORD_KEY_FIELD_NUMBER: _ClassVar[int]
+    FINISH_CORRECTION_FIELD_NUMBER: _ClassVar[int]
     source: str
     generation: int
     revision: str
@@ -163,7 +164,8 @@ class WriteRowsRequest(_message.Message):
     correction_row_count: int
     correction_epoch: int
     record_key: bool
-    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ..., overwrite: bool = ..., correction_row_count: _Optional[int] = ..., correction_epoch: _Optional[int] = ..., record_key: bool = ...) -> None: ...
+    finish_correction: bool
+    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ..., overwrite: bool = ..., correction_row_count: _Optional[int] = ..., correction_epoch: _Optional[int] = ..., record_key: bool = ..., finish_correction: bool = ...) -> None: ...
 
 class WriteRowsResponse(_message.Message):
     __slots__ = ("row_count", "superseded_row_count", "row_identities", "correction_epoch")

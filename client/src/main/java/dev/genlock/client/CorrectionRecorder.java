@@ -1,64 +1,117 @@
 package dev.genlock.client;
 
 import dev.genlock.client.admin.AdminClient;
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import dev.genlock.protocol.admin.EpochReply;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Puts every correction that a client writes into the history. Thread-safe. */
+/** Opens and finishes the corrections of one client at the registry. Thread-safe. */
 final class CorrectionRecorder {
-  /** A part of a correction that has been forgotten only gets an entry of its own. */
   private static final int MAX_KNOWN_COUNT = 1024;
 
+  private final ClientContext context;
   private final AdminClient admin;
-  private final Set<Correction> knownCorrections = new LinkedHashSet<>();
+
+  /**
+   * Whether each recent correction has finished. It stands in for the image's open corrections,
+   * which a cluster lacks below version 3.
+   */
+  private final Map<Correction, Boolean> knownCorrections = new LinkedHashMap<>();
 
   private record Correction(int sourceId, long epoch, String caller) {}
 
-  CorrectionRecorder(AdminClient admin) {
+  CorrectionRecorder(ClientContext context, AdminClient admin) {
+    this.context = context;
     this.admin = admin;
   }
 
-  /** Records a new correction, and yields its epoch. */
-  CompletableFuture<Long> recordCorrection(
+  /** Records a correction, unless its idempotency key has done so, and returns its epoch. */
+  long recordCorrection(SourceGeneration source, int rowCount, AdminOptions options) {
+    long previousEpoch = tracksCorrections() ? 0 : fetchEpoch(source);
+    long epoch = context.await(() -> sendRecordRequest(source, rowCount, options));
+    boolean isFinished = addCorrection(new Correction(source.id(), epoch, options.caller()), false);
+    if (epoch <= previousEpoch && !isFinished) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the correction's first attempt may not have reached all its keys, and before 'genlock cluster upgrade' a repeat could replace later rows;"
+              + " check the rows, and correct those that are still wrong under a new idempotency key");
+    }
+    return epoch;
+  }
+
+  /**
+   * Records a part whose {@code epoch} the caller states, unless this client has recorded that
+   * correction or the primaries check the epoch.
+   */
+  CompletableFuture<Void> recordPart(
+      SourceGeneration source, long epoch, int rowCount, AdminOptions options) {
+    if (tracksCorrections()) {
+      // A write must state an epoch that is not below its correction's.
+      return epoch <= context.getNewestEpoch()
+          ? CompletableFuture.completedFuture(null)
+          : ClientContext.discardResult(
+              admin.getSourceAsync(source.definition().name(), source.number()));
+    }
+    Correction correction = new Correction(source.id(), epoch, options.caller());
+    return isKnown(correction)
+        ? CompletableFuture.completedFuture(null)
+        : sendRecordRequest(
+                source, rowCount, options.withIdempotencyKey(null).withExpectedEpoch(null))
+            .thenRun(() -> addCorrection(correction, false));
+  }
+
+  void finishCorrection(SourceGeneration source, long epoch, String caller) {
+    addCorrection(new Correction(source.id(), epoch, caller), true);
+    if (!tracksCorrections()) {
+      return;
+    }
+    try {
+      admin.callAdmin(
+          new AdminRequest.FinishCorrection(source.definition().name(), source.number(), epoch),
+          AdminOptions.DEFAULT.withCaller(caller));
+    } catch (GenlockException ignored) {
+      // The rows are saved, and the correction expires by itself.
+    }
+  }
+
+  private boolean tracksCorrections() {
+    return context.getClusterVersion() >= ClusterVersion.RELEASE_0_3;
+  }
+
+  /** Returns an epoch that is not below that of any earlier change. */
+  private long fetchEpoch(SourceGeneration source) {
+    admin.getSource(source.definition().name(), source.number());
+    return context.getNewestEpoch();
+  }
+
+  private CompletableFuture<Long> sendRecordRequest(
       SourceGeneration source, int rowCount, AdminOptions options) {
     return admin
         .callAdminAsync(
             new AdminRequest.RecordCorrection(
                 source.definition().name(), source.number(), rowCount),
             options)
-        .thenApply(
-            reply -> {
-              addCorrection(new Correction(source.id(), reply.epoch(), options.caller()));
-              return reply.epoch();
-            });
-  }
-
-  /**
-   * Records a part whose {@code epoch} the caller states, unless this client has recorded that
-   * correction.
-   */
-  CompletableFuture<Void> recordPart(
-      SourceGeneration source, long epoch, int rowCount, AdminOptions options) {
-    Correction correction = new Correction(source.id(), epoch, options.caller());
-    return isKnown(correction)
-        ? CompletableFuture.completedFuture(null)
-        : recordCorrection(
-                source, rowCount, options.withIdempotencyKey(null).withExpectedEpoch(null))
-            .thenRun(() -> addCorrection(correction));
+        .thenApply(EpochReply::epoch);
   }
 
   private synchronized boolean isKnown(Correction correction) {
-    return knownCorrections.contains(correction);
+    return knownCorrections.containsKey(correction);
   }
 
-  private synchronized void addCorrection(Correction correction) {
-    knownCorrections.add(correction);
+  /** Returns whether the correction has finished, now or earlier. */
+  private synchronized boolean addCorrection(Correction correction, boolean isFinished) {
+    boolean result = knownCorrections.merge(correction, isFinished, Boolean::logicalOr);
     if (knownCorrections.size() > MAX_KNOWN_COUNT) {
-      knownCorrections.remove(knownCorrections.iterator().next());
+      knownCorrections.remove(knownCorrections.keySet().iterator().next());
     }
+    return result;
   }
 }

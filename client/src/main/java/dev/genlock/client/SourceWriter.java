@@ -5,12 +5,12 @@ import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.Map;
@@ -104,8 +104,7 @@ public final class SourceWriter {
         encodeRows(
             rows,
             recordAttempt(
-                    rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller())
-                .createdMicros());
+                rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller()));
     return context
         .await(() -> dispatcher.submit(source.keyspaceId(), block, mode, true))
         .includeDroppedRows(rows.size());
@@ -151,7 +150,8 @@ public final class SourceWriter {
 
   /**
    * Writes a part of a correction. If {@code options} has no idempotency key, the first part gets a
-   * random one, which a retryable failure names.
+   * random one, which a retryable failure names. After the last of several parts, call {@link
+   * #finishCorrection}.
    *
    * @param totalRowCount the rows of all parts, for the history
    * @param correctionEpoch 0 for the first part, and otherwise that of the first part's result
@@ -168,26 +168,14 @@ public final class SourceWriter {
     boolean createsKey = options.idempotencyKey() == null && correctionEpoch == 0;
     String key = createsKey ? UUID.randomUUID().toString() : options.idempotencyKey();
     try {
-      WriteRecorder.Attempt attempt =
-          recordAttempt(rows, ClientRequest.WriteKind.OVERWRITE, key, options.caller());
-      byte[] block = encodeRows(rows, attempt.createdMicros());
-      long firstAttemptMicros =
-          attempt.isRepeat() && context.getClusterVersion() >= ClusterVersion.RELEASE_0_3
-              ? attempt.createdMicros()
-              : 0;
-      if (correctionEpoch != 0) {
-        context.await(
-            () ->
-                client
-                    .getCorrectionRecorder()
-                    .recordPart(source, correctionEpoch, rows.size(), options));
+      CreatedTimeReply first =
+          recordPart(rows, options.withIdempotencyKey(key), totalRowCount, correctionEpoch);
+      long epoch = first.correctionEpoch();
+      WriteResult result = writeCorrection(encodeRows(rows, first.createdMicros()), epoch);
+      if (correctionEpoch == 0 && rows.size() >= totalRowCount) {
+        finishCorrection(epoch, options);
       }
-      long epoch =
-          correctionEpoch != 0
-              ? correctionEpoch
-              : recordCorrection(totalRowCount, options.withIdempotencyKey(key));
-      return new CorrectionPart(
-          writeCorrection(block, epoch, firstAttemptMicros).includeDroppedRows(rows.size()), epoch);
+      return new CorrectionPart(result.includeDroppedRows(rows.size()), epoch);
     } catch (GenlockException e) {
       throw createsKey && e.getCode().isRetryable()
           ? new GenlockException(
@@ -198,32 +186,86 @@ public final class SourceWriter {
     }
   }
 
+  /**
+   * Like {@link #recordKey}, for a call of {@link #overwritePart}. Returns the correction's epoch.
+   */
+  public long recordCorrectionKey(
+      List<? extends Map<String, ?>> rows,
+      AdminOptions options,
+      int totalRowCount,
+      long correctionEpoch) {
+    return rows.isEmpty()
+        ? correctionEpoch
+        : recordPart(rows, options, totalRowCount, correctionEpoch).correctionEpoch();
+  }
+
+  private CreatedTimeReply recordPart(
+      List<? extends Map<String, ?>> rows,
+      AdminOptions options,
+      int totalRowCount,
+      long statedEpoch) {
+    return recordPart(
+        encodeRows(rows, 0), statedEpoch == 0 ? totalRowCount : rows.size(), options, statedEpoch);
+  }
+
+  /** Returns the created time and the epoch that all attempts of a correction's part share. */
+  private CreatedTimeReply recordPart(
+      byte[] rowBlock, int rowCount, AdminOptions options, long statedEpoch) {
+    if (statedEpoch != 0) {
+      context.await(
+          () -> client.getCorrectionRecorder().recordPart(source, statedEpoch, rowCount, options));
+    }
+    long epoch = statedEpoch != 0 ? statedEpoch : recordCorrection(rowCount, options);
+    String key = options.idempotencyKey();
+    if (key == null) {
+      return new CreatedTimeReply(reserveCreatedTimes(rowCount), epoch);
+    }
+    CreatedTimeReply first =
+        recorder.recordWrite(
+            source, key, options.caller(), ClientRequest.WriteKind.OVERWRITE, epoch, rowBlock);
+    if (statedEpoch == 0 && first.correctionEpoch() != epoch) {
+      // The registry's reply cache has evicted the key, which the write ledger keeps for longer.
+      finishCorrection(epoch, options);
+    }
+    return first;
+  }
+
   /** Like {@link #overwrite(List, AdminOptions)}, for a row block. */
   public WriteResult overwriteBlock(byte[] rowBlock, AdminOptions options) {
     int rowCount = dispatcher.validateBlock(rowBlock, "event time");
     if (rowCount == 0 || options.dryRun()) {
       return new WriteResult(rowCount, 0);
     }
-    return writeCorrection(rowBlock, recordCorrection(rowCount, options), 0);
+    long epoch = recordPart(rowBlock, rowCount, options, 0).correctionEpoch();
+    WriteResult result = writeCorrection(rowBlock, epoch);
+    finishCorrection(epoch, options);
+    return result;
   }
 
-  /** Records a correction of {@code rowCount} rows in the history, and returns its epoch. */
+  /**
+   * Opens a correction of {@code rowCount} rows, records it in the history, and returns its epoch.
+   */
   public long recordCorrection(int rowCount, AdminOptions options) {
-    return context.await(
-        () -> client.getCorrectionRecorder().recordCorrection(source, rowCount, options));
+    return client.getCorrectionRecorder().recordCorrection(source, rowCount, options);
+  }
+
+  /**
+   * States that all rows of a correction are saved. Until then, and for at most an hour, each row
+   * that the source receives takes 32 bytes more.
+   */
+  public void finishCorrection(long correctionEpoch, AdminOptions options) {
+    client.getCorrectionRecorder().finishCorrection(source, correctionEpoch, options.caller());
   }
 
   /** Writes a part of a recorded correction. Among its rows of one key, the newest wins. */
-  private WriteResult writeCorrection(
-      byte[] rowBlock, long correctionEpoch, long firstAttemptMicros) {
-    WriteMode mode =
-        new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch, firstAttemptMicros);
+  private WriteResult writeCorrection(byte[] rowBlock, long correctionEpoch) {
+    WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch);
     return context.await(() -> dispatcher.submit(source.keyspaceId(), rowBlock, mode, true));
   }
 
   /**
-   * Writes the rows of the correction that {@link #recordCorrection} has begun. For any other
-   * epoch, it first adds an entry to the history.
+   * Writes the rows of the correction that {@link #recordCorrection} has begun. Any other epoch
+   * fails with CONFLICT, or below cluster version 3 adds an entry to the history.
    */
   public CompletableFuture<WriteResult> overwriteAsync(
       List<? extends Map<String, ?>> rows, long correctionEpoch) {
@@ -267,14 +309,17 @@ public final class SourceWriter {
     return encodeRows(rows, reserveCreatedTimes(rows.size()));
   }
 
-  private WriteRecorder.Attempt recordAttempt(
+  /** Returns the created time of the first attempt. */
+  private long recordAttempt(
       List<? extends Map<String, ?>> rows,
       ClientRequest.WriteKind kind,
       @Nullable String idempotencyKey,
       String caller) {
     return idempotencyKey == null
-        ? new WriteRecorder.Attempt(reserveCreatedTimes(rows.size()), false)
-        : recorder.recordWrite(source, idempotencyKey, caller, kind, encodeRows(rows, 0));
+        ? reserveCreatedTimes(rows.size())
+        : recorder
+            .recordWrite(source, idempotencyKey, caller, kind, 0, encodeRows(rows, 0))
+            .createdMicros();
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.WriteLedger;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.nio.ByteBuffer;
@@ -19,9 +20,6 @@ import java.util.Arrays;
 
 /** Gives all attempts of a write that has an idempotency key one created time. Thread-safe. */
 final class WriteRecorder {
-  /** {@code isRepeat} is true if an earlier attempt has proposed {@code createdMicros}. */
-  record Attempt(long createdMicros, boolean isRepeat) {}
-
   private final ClientContext context;
   private final AdminClient admin;
 
@@ -34,15 +32,16 @@ final class WriteRecorder {
   }
 
   /**
-   * Returns the created time of the first attempt.
+   * Returns the created time and the correction epoch of the first attempt.
    *
    * @param rowBlock the rows, with a default created time that is the same in all attempts
    */
-  Attempt recordWrite(
+  CreatedTimeReply recordWrite(
       SourceGeneration source,
       String idempotencyKey,
       String caller,
       ClientRequest.WriteKind kind,
+      long correctionEpoch,
       byte[] rowBlock) {
     byte[] key = (source.id() + ":" + idempotencyKey).getBytes(UTF_8);
     AdminRequest.RecordWrite request =
@@ -52,10 +51,9 @@ final class WriteRecorder {
             computeHash(key),
             computeHash(key, new byte[] {(byte) kind.getWireNumber()}, rowBlock),
             context.clock.reserveCreatedTime(),
-            kind == ClientRequest.WriteKind.OVERWRITE);
+            correctionEpoch);
     try {
-      long createdMicros = recordInLedger(request, source.id(), caller);
-      return new Attempt(createdMicros, createdMicros != request.createdMicros());
+      return recordInLedger(request, source.id(), caller);
     } catch (GenlockException e) {
       // A full ledger has room again later. Its own code keeps this client from retrying at the
       // registry.
@@ -66,14 +64,15 @@ final class WriteRecorder {
     }
   }
 
-  private long recordInLedger(AdminRequest.RecordWrite request, int sourceId, String caller) {
+  private CreatedTimeReply recordInLedger(
+      AdminRequest.RecordWrite request, int sourceId, String caller) {
     synchronized (localLedger) {
       if (context.getClusterVersion() < ClusterVersion.RELEASE_0_3
           || localLedger.hasKey(request.keyHash())) {
         return localLedger.recordWrite(request, sourceId, context.loop.getNanoTime() / 1000);
       }
     }
-    return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller)).createdMicros();
+    return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller));
   }
 
   private static long computeHash(byte[]... parts) {

@@ -11,6 +11,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.CreatedTimeReply;
+import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
@@ -90,7 +91,7 @@ class CreatedTimeTest extends ClientFixture {
         body ->
             body instanceof ClientRequest.Admin
                 ? new ClientReply.Admin(
-                    AdminCodec.encodeReply(new CreatedTimeReply(loop.getTrueTimeMicros())))
+                    AdminCodec.encodeReply(new CreatedTimeReply(loop.getTrueTimeMicros(), 0)))
                 : null;
     loop.afterExternalSubmit = () -> loop.runForMillis(100);
     writer.write(List.of(createRow(7, 1)), options);
@@ -102,6 +103,26 @@ class CreatedTimeTest extends ClientFixture {
 
     List<ClientRequest.Write> writes = getNode("a").savedWrites;
     assertThat(writes.get(1).rows()).isEqualTo(writes.get(0).rows());
+  }
+
+  @Test
+  void repeatOfAnUnfinishedCorrectionIsRefusedBeforeTheClusterUpgrade() {
+    cluster.clusterVersion = ClusterVersion.RELEASE_0_3 - 1;
+    SourceWriter writer = openWriter();
+    EpochReply firstReply = new EpochReply(client.getEpoch());
+    cluster.script =
+        body ->
+            body instanceof ClientRequest.Admin
+                ? new ClientReply.Admin(AdminCodec.encodeReply(firstReply))
+                : null;
+    loop.afterExternalSubmit = () -> loop.runForMillis(100);
+
+    assertThatThrownBy(
+            () ->
+                writer.overwrite(
+                    List.of(createRow(7, 1)), AdminOptions.DEFAULT.withIdempotencyKey("repair")))
+        .hasMessageContaining("new idempotency key");
+    assertThat(getNode("a").savedWrites).isEmpty();
   }
 
   @Test

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
 class RepeatedWriteTest {
@@ -60,7 +59,7 @@ class RepeatedWriteTest {
   }
 
   @Test
-  void correctionWithAnEpochThatNoCorrectionHasAppearsInTheHistory() {
+  void correctionWithAnEpochThatNoCorrectionHasIsRefused() {
     gateway.applyDefinitions("parts");
     FeatureServiceGrpc.FeatureServiceBlockingStub stub =
         GrpcClients.builder("http://127.0.0.1:" + gateway.getPort())
@@ -69,9 +68,14 @@ class RepeatedWriteTest {
     stub.writeRows(createRequest("parts", true, TIME, 1).setCorrectionEpoch(epoch).build());
     assertThat(countCorrections("parts")).isOne();
 
-    stub.writeRows(createRequest("parts", true, TIME, 2).setCorrectionEpoch(epoch - 1).build());
-
-    assertThat(countCorrections("parts")).isEqualTo(2);
+    WriteRowsRequest forged =
+        createRequest("parts", true, TIME, 2)
+            .setColumns(0, createColumn("shop_id", "int64", 8))
+            .setCorrectionEpoch(epoch)
+            .build();
+    assertThatThrownBy(() -> stub.writeRows(forged)).hasMessageContaining("no open correction");
+    stub.writeRows(createRequest("parts", true, TIME, 2).setCorrectionEpoch(epoch).build());
+    assertThat(readValue("parts")).isEqualTo(1);
   }
 
   private static long countCorrections(String source) {
@@ -96,9 +100,7 @@ class RepeatedWriteTest {
       Map<String, Object> futureRow = new HashMap<>(createRow(8, 5, -1));
       futureRow.put("_created_time", Instant.now().plusSeconds(200));
       writer.write(List.of(createRow(7, 5, -1), futureRow, createRow(9, 5, -1)));
-      // The store refuses the epoch, after the registry has recorded the key.
-      assertThatThrownBy(() -> writer.overwritePart(correction, options, 3, Long.MAX_VALUE))
-          .hasMessageContaining("correctionEpoch");
+      writer.recordCorrectionKey(correction, options, 3, 0);
       writer.write(List.of(createRow(7, 10, 2)));
 
       assertThat(writer.overwrite(correction, options).supersededRowCount()).isOne();
@@ -113,7 +115,6 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedToFail("repeated-correction-keeps-future-row")
   void repeatOfACorrectionThatSavedNothingReplacesAReplayedRow() {
     gateway.applyDefinitions("replayed");
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("replayed");
@@ -121,8 +122,7 @@ class RepeatedWriteTest {
     try (GenlockClient client = gateway.connectClient()) {
       SourceWriter writer = client.openWriter("replayed", 1, null);
       writer.write(List.of(createRow(7, 5, -1)));
-      assertThatThrownBy(() -> writer.overwritePart(correction, options, 1, Long.MAX_VALUE))
-          .hasMessageContaining("correctionEpoch");
+      writer.recordCorrectionKey(correction, options, 1, 0);
       writer.write(List.of(createRow(7, 5, -1)));
 
       assertThat(writer.overwrite(correction, options).supersededRowCount()).isZero();

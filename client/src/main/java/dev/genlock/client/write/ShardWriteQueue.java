@@ -182,8 +182,7 @@ public final class ShardWriteQueue {
             key.mode().kind(),
             key.mode().writer(),
             key.costlySourceId() == 0,
-            rows.array(),
-            key.mode().firstAttemptMicros()),
+            rows.array()),
         timeoutNanos,
         reply -> {
           if (reply instanceof ClientReply.Written) {

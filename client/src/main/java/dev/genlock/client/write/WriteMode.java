@@ -6,10 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The properties that all rows of a write call share, as {@link ClientRequest.Write} has them. */
 public record WriteMode(
-    ClientRequest.WriteKind kind,
-    ClientRequest.@Nullable Writer writer,
-    long correctionEpoch,
-    long firstAttemptMicros) {
+    ClientRequest.WriteKind kind, ClientRequest.@Nullable Writer writer, long correctionEpoch) {
   public WriteMode {
     boolean fenced =
         kind == ClientRequest.WriteKind.SESSION || kind == ClientRequest.WriteKind.REPLACE;
@@ -26,11 +23,6 @@ public record WriteMode(
 
   public WriteMode(ClientRequest.WriteKind kind, ClientRequest.@Nullable Writer writer) {
     this(kind, writer, 0);
-  }
-
-  public WriteMode(
-      ClientRequest.WriteKind kind, ClientRequest.@Nullable Writer writer, long correctionEpoch) {
-    this(kind, writer, correctionEpoch, 0);
   }
 
   /** Returns whether the rows are part of a load or a restore, which no producer waits for. */

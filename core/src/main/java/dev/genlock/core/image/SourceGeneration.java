@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention, so
  *     such writes stay ignored; null if the retention was never lengthened
  * @param restoring true while a restore writes its rows; never set below cluster version 3
+ * @param openCorrections its own and its feeders', the oldest first; none below cluster version 3
  */
 public record SourceGeneration(
     int id,
@@ -30,12 +31,14 @@ public record SourceGeneration(
     Map<String, Long> writerTokens,
     List<DataVersion> dataVersions,
     @Nullable Long expiredBeforeMicros,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restoring) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restoring,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OpenCorrection> openCorrections) {
 
   /** Snapshots of format version 1 have no {@code dataVersions}. */
   public SourceGeneration {
     dataVersions =
         dataVersions == null ? List.of(DataVersion.createInitial(id)) : List.copyOf(dataVersions);
+    openCorrections = openCorrections == null ? List.of() : List.copyOf(openCorrections);
   }
 
   /** Creates a generation that has only its initial data version. */
@@ -57,7 +60,8 @@ public record SourceGeneration(
         writerTokens,
         List.of(DataVersion.createInitial(id)),
         null,
-        false);
+        false,
+        List.of());
   }
 
   /** Returns {@code max_lag}, or {@code Long.MAX_VALUE} for never. */
@@ -144,7 +148,8 @@ public record SourceGeneration(
         writerTokens,
         dataVersions,
         expiredBeforeMicros,
-        restoring);
+        restoring,
+        openCorrections);
   }
 
   public SourceGeneration withProjectionIds(List<Integer> newProjectionIds) {
@@ -158,7 +163,8 @@ public record SourceGeneration(
         writerTokens,
         dataVersions,
         expiredBeforeMicros,
-        restoring);
+        restoring,
+        openCorrections);
   }
 
   public SourceGeneration withWriterTokens(Map<String, Long> newWriterTokens) {
@@ -172,7 +178,8 @@ public record SourceGeneration(
         newWriterTokens,
         dataVersions,
         expiredBeforeMicros,
-        restoring);
+        restoring,
+        openCorrections);
   }
 
   public SourceGeneration withDataVersions(List<DataVersion> newDataVersions) {
@@ -186,7 +193,8 @@ public record SourceGeneration(
         writerTokens,
         newDataVersions,
         expiredBeforeMicros,
-        restoring);
+        restoring,
+        openCorrections);
   }
 
   /** Raises its floor, and that of each data version which a shard may have archived. */
@@ -212,7 +220,8 @@ public record SourceGeneration(
         writerTokens,
         versions,
         expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros),
-        restoring);
+        restoring,
+        openCorrections);
   }
 
   public SourceGeneration withRestoring(boolean newRestoring) {
@@ -226,6 +235,22 @@ public record SourceGeneration(
         writerTokens,
         dataVersions,
         expiredBeforeMicros,
-        newRestoring);
+        newRestoring,
+        openCorrections);
+  }
+
+  public SourceGeneration withOpenCorrections(List<OpenCorrection> newOpenCorrections) {
+    return new SourceGeneration(
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        dataVersions,
+        expiredBeforeMicros,
+        restoring,
+        newOpenCorrections);
   }
 }

@@ -3,13 +3,14 @@ package dev.genlock.core.row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields that store nodes append to the source rows of a key that was corrected or erased, or
- * has several rows that are dated in the future. {@link RowHeader#TRAILER_FLAG} announces them.
- * Writers never send them, and views ignore them.
+ * The fields that store nodes append to the source rows of a key that was corrected or erased, was
+ * written while a correction was open, or has several rows that are dated in the future. {@link
+ * RowHeader#TRAILER_FLAG} announces them. Writers never send them, and views ignore them.
  *
  * <pre>
  * long  epoch of the newest correction or erasure that preceded the row
- * long  barrier time: the row is ordered as if it were dated no earlier
+ * long  barrier time: the row is ordered as if it were dated no earlier. Unless the row is a
+ *       correction, it is Long.MIN_VALUE plus the arrival epoch.
  * long  Long.MAX_VALUE minus the latest of the {@link SupersededTimes}
  * long  Long.MAX_VALUE minus the earliest of them, in big-endian order, or 0
  * </pre>
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowTrailer {
   public static final int SIZE = 4 * Long.BYTES;
+
+  /** A barrier field up to this value precedes every event time, and holds an arrival epoch. */
+  private static final long MAX_ARRIVAL_FIELD = Long.MIN_VALUE / 2;
 
   private RowTrailer() {}
 
@@ -42,6 +46,26 @@ public final class RowTrailer {
 
   public static long getBarrierMicros(byte[] row, int offset, int length) {
     return getField(row, offset, length, 1, Long.MIN_VALUE);
+  }
+
+  /**
+   * Returns the epoch of the newest correction that was open when the key first got a row with this
+   * event time, or 0.
+   */
+  public static long getArrivalEpoch(byte[] row, int offset, int length) {
+    long field = getBarrierMicros(row, offset, length);
+    return field <= MAX_ARRIVAL_FIELD ? field - Long.MIN_VALUE : 0;
+  }
+
+  /** Returns a copy of a row, which must not be a correction, with the given arrival epoch. */
+  public static byte[] setArrivalEpoch(byte[] row, int offset, int length, long arrivalEpoch) {
+    return setTrailer(
+        row,
+        offset,
+        length,
+        getEpoch(row, offset, length),
+        Long.MIN_VALUE + arrivalEpoch,
+        getSupersededTimes(row, offset, length));
   }
 
   public static SupersededTimes getSupersededTimes(byte[] row, int offset, int length) {

@@ -271,10 +271,14 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
         WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());
     AdminOptions options =
         call.createAdminOptions().withIdempotencyKey(ApiRequest.findIdempotencyKey(headers));
+    int correctionRowCount = Math.max(rows.size(), request.getCorrectionRowCount());
     if (request.getDryRun()) {
       writer.validate(rows);
-      // A recorded correction would count as a repeat, which yields to a replay of the bad row.
-      if (request.getRecordKey() && !request.getOverwrite()) {
+      if (request.getRecordKey() && request.getOverwrite()) {
+        response.setCorrectionEpoch(
+            writer.recordCorrectionKey(
+                rows, options, correctionRowCount, request.getCorrectionEpoch()));
+      } else if (request.getRecordKey()) {
         writer.recordKey(rows, options);
       }
       return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
@@ -283,13 +287,12 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     WriteResult result;
     if (request.getOverwrite()) {
       SourceWriter.CorrectionPart part =
-          writer.overwritePart(
-              rows,
-              options,
-              Math.max(rows.size(), request.getCorrectionRowCount()),
-              request.getCorrectionEpoch());
+          writer.overwritePart(rows, options, correctionRowCount, request.getCorrectionEpoch());
       result = part.result();
       response.setCorrectionEpoch(part.correctionEpoch());
+      if (request.getFinishCorrection()) {
+        writer.finishCorrection(part.correctionEpoch(), options);
+      }
     } else {
       result = writer.write(rows, options);
     }

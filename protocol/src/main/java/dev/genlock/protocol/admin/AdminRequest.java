@@ -412,6 +412,8 @@ public sealed interface AdminRequest<R> {
   /**
    * Proposes the created time of a write that has an idempotency key. The reply has the first
    * proposal for {@code keyHash}. It needs cluster version 3.
+   *
+   * @param correctionEpoch the proposed epoch of a correction, or 0 for any other write
    */
   record RecordWrite(
       String source,
@@ -419,7 +421,7 @@ public sealed interface AdminRequest<R> {
       long keyHash,
       long rowsHash,
       long createdMicros,
-      boolean correction)
+      long correctionEpoch)
       implements AdminRequest<CreatedTimeReply>, SourceWrite {
     @Override
     public Class<CreatedTimeReply> getReplyType() {
@@ -427,8 +429,12 @@ public sealed interface AdminRequest<R> {
     }
   }
 
-  /** Records an overwrite in the history. The reply's epoch orders the rows of the correction. */
+  /** Opens a correction, and records it in the history. The reply's epoch orders its rows. */
   record RecordCorrection(String source, int generation, long rowCount)
+      implements Change, SourceWrite {}
+
+  /** States that all rows of a correction are saved. It needs cluster version 3. */
+  record FinishCorrection(String source, int generation, long epoch)
       implements Change, SourceWrite {}
 
   /**

@@ -38,25 +38,32 @@ public final class WriteLedger {
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Entry(
-      long keyHash, long rowsHash, int shareId, long createdMicros, long recordedMicros) {}
+      long keyHash,
+      long rowsHash,
+      int shareId,
+      long createdMicros,
+      long recordedMicros,
+      long correctionEpoch) {}
 
   /** By key hash, the oldest first. */
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
 
   private final Map<Integer, Integer> shareSizes = new HashMap<>();
 
-  /** Returns the created time of the first request with the same key. */
-  public long recordWrite(AdminRequest.RecordWrite write, int sourceId, long nowMicros) {
+  /** Returns the proposal of the first request with the same key. */
+  public CreatedTimeReply recordWrite(
+      AdminRequest.RecordWrite write, int sourceId, long nowMicros) {
     Entry first = entries.get(write.keyHash());
     if (first != null) {
       if (first.rowsHash() != write.rowsHash()) {
         throw new GenlockException(
             ErrorCode.CONFLICT, "the key was already used with different rows");
       }
-      return first.createdMicros();
+      return new CreatedTimeReply(first.createdMicros(), first.correctionEpoch());
     }
     removeOldEntries(nowMicros);
-    int shareId = write.correction() ? -sourceId : sourceId;
+    boolean isCorrection = write.correctionEpoch() != 0;
+    int shareId = isCorrection ? -sourceId : sourceId;
     int shareSize = shareSizes.getOrDefault(shareId, 0);
     if (shareSize >= SHARE_FACTOR * (MAX_ENTRY_COUNT - entries.size())) {
       throw GenlockException.limitExceeded(
@@ -64,15 +71,21 @@ public final class WriteLedger {
               .formatted(
                   write.source(),
                   shareSize,
-                  write.correction() ? "corrections" : "writes",
+                  isCorrection ? "corrections" : "writes",
                   Durations.format(MIN_AGE),
-                  write.correction()
+                  isCorrection
                       ? ""
                       : ", set _created_time in every row, or send fewer and larger writes"));
     }
     addEntry(
-        new Entry(write.keyHash(), write.rowsHash(), shareId, write.createdMicros(), nowMicros));
-    return write.createdMicros();
+        new Entry(
+            write.keyHash(),
+            write.rowsHash(),
+            shareId,
+            write.createdMicros(),
+            nowMicros,
+            write.correctionEpoch()));
+    return new CreatedTimeReply(write.createdMicros(), write.correctionEpoch());
   }
 
   private void removeOldEntries(long nowMicros) {

@@ -73,8 +73,6 @@ public record ClientRequest(long requestId, Body body) {
    * @param writer the fencing identity if {@code kind} is SESSION
    * @param sharesQueue true if the client's writes to other sources wait behind this one, so that
    *     the node may answer {@link ClientReply.CostlySources} instead
-   * @param firstAttemptMicros for a correction that its caller repeats, the time of the first
-   *     attempt, and otherwise 0. It needs cluster version 3.
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Write(
@@ -84,20 +82,8 @@ public record ClientRequest(long requestId, Body body) {
       WriteKind kind,
       @Nullable Writer writer,
       boolean sharesQueue,
-      byte[] rows,
-      long firstAttemptMicros)
+      byte[] rows)
       implements Body {
-    public Write(
-        int shardId,
-        long epoch,
-        long correctionEpoch,
-        WriteKind kind,
-        @Nullable Writer writer,
-        boolean sharesQueue,
-        byte[] rows) {
-      this(shardId, epoch, correctionEpoch, kind, writer, sharesQueue, rows, 0);
-    }
-
     public Write {
       Objects.requireNonNull(rows, "rows");
     }

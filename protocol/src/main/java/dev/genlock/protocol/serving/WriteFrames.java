@@ -16,7 +16,7 @@ import java.util.BitSet;
  *
  * <pre>
  * request: u8 type, i64 requestId, i32 shardId, i64 epoch, i64 correctionEpoch, u8 kind,
- *          u8 flags, [i64 firstAttemptMicros], i32 writerNameLength, [writerName, i64 writerToken], rows
+ *          u8 sharesQueue, i32 writerNameLength, [writerName, i64 writerToken], rows
  * reply:   u8 type, i64 requestId, i32 roundDelayMicros, i32 roundIntervalMicros, supersededRows
  * </pre>
  *
@@ -27,8 +27,6 @@ import java.util.BitSet;
 final class WriteFrames {
   private static final int REQUEST_FIELD_BYTES = 26;
   private static final int NO_WRITER = -1;
-  private static final int SHARES_QUEUE_FLAG = 1;
-  private static final int FIRST_ATTEMPT_FLAG = 2;
 
   private WriteFrames() {}
 
@@ -37,26 +35,16 @@ final class WriteFrames {
     Writer writer = write.writer();
     byte[] name = writer == null ? new byte[0] : writer.name().getBytes(UTF_8);
     int writerBytes = writer == null ? 0 : name.length + Long.BYTES;
-    boolean isRepeat = write.firstAttemptMicros() != 0;
     ByteBuffer frame =
         ClientFrames.startFrame(
                 FrameType.WRITE_REQUEST,
                 requestId,
-                REQUEST_FIELD_BYTES
-                    + (isRepeat ? Long.BYTES : 0)
-                    + writerBytes
-                    + write.rows().length)
+                REQUEST_FIELD_BYTES + writerBytes + write.rows().length)
             .putInt(write.shardId())
             .putLong(write.epoch())
             .putLong(write.correctionEpoch())
             .put((byte) write.kind().getWireNumber())
-            .put(
-                (byte)
-                    ((write.sharesQueue() ? SHARES_QUEUE_FLAG : 0)
-                        | (isRepeat ? FIRST_ATTEMPT_FLAG : 0)));
-    if (isRepeat) {
-      frame.putLong(write.firstAttemptMicros());
-    }
+            .put((byte) (write.sharesQueue() ? 1 : 0));
     if (writer == null) {
       frame.putInt(NO_WRITER);
     } else {
@@ -71,16 +59,13 @@ final class WriteFrames {
     long epoch = frame.getLong();
     long correctionEpoch = frame.getLong();
     WriteKind kind = WriteKind.fromWireNumber(frame.get());
-    byte flags = frame.get();
-    boolean sharesQueue = (flags & SHARES_QUEUE_FLAG) != 0;
-    long firstAttemptMicros = (flags & FIRST_ATTEMPT_FLAG) != 0 ? frame.getLong() : 0;
+    boolean sharesQueue = frame.get() != 0;
     int nameLength = frame.getInt();
     Writer writer =
         nameLength == NO_WRITER ? null : new Writer(decodeName(frame, nameLength), frame.getLong());
     byte[] rows = new byte[frame.remaining()];
     frame.get(rows);
-    return new Write(
-        shardId, epoch, correctionEpoch, kind, writer, sharesQueue, rows, firstAttemptMicros);
+    return new Write(shardId, epoch, correctionEpoch, kind, writer, sharesQueue, rows);
   }
 
   static byte[] encodeReply(long requestId, ClientReply.Written written) {

@@ -15,10 +15,12 @@ class WriteLedgerTest {
   private final WriteLedger ledger = new WriteLedger();
 
   private long recordWrite(int sourceId, long keyHash, long nowMicros) {
-    return ledger.recordWrite(
-        new AdminRequest.RecordWrite("orders", 1, keyHash, 0, nowMicros, false),
-        sourceId,
-        nowMicros);
+    return ledger
+        .recordWrite(
+            new AdminRequest.RecordWrite("orders", 1, keyHash, 0, nowMicros, 0),
+            sourceId,
+            nowMicros)
+        .createdMicros();
   }
 
   @Test
@@ -43,8 +45,9 @@ class WriteLedgerTest {
     for (int key = 2; key < 50_000; key++) {
       assertThat(recordWrite(2, -key, MIN_AGE_MICROS)).isEqualTo(MIN_AGE_MICROS);
     }
-    var correction = new AdminRequest.RecordWrite("orders", 1, Long.MAX_VALUE, 0, 5, true);
-    assertThat(ledger.recordWrite(correction, 1, MIN_AGE_MICROS)).isEqualTo(5);
+    var correction = new AdminRequest.RecordWrite("orders", 1, Long.MAX_VALUE, 0, 5, 9);
+    assertThat(ledger.recordWrite(correction, 1, MIN_AGE_MICROS))
+        .isEqualTo(new CreatedTimeReply(5, 9));
 
     assertThat(recordWrite(1, -1, MIN_AGE_MICROS + 1)).isEqualTo(MIN_AGE_MICROS + 1);
     assertThat(ledger.getEntries()).hasSize(WriteLedger.RETAINED_ENTRY_COUNT);
@@ -61,5 +64,13 @@ class WriteLedgerTest {
             MessageCodec.decodeVersioned(
                 (byte) 1, MessageCodec.encodeVersioned((byte) 1, snapshot), Snapshot.class))
         .isEqualTo(snapshot);
+  }
+
+  @Test
+  void repeatOfACorrectionGetsItsFirstEpoch() {
+    ledger.recordWrite(new AdminRequest.RecordWrite("orders", 1, 7, 0, 5, 10), 1, 0);
+
+    assertThat(ledger.recordWrite(new AdminRequest.RecordWrite("orders", 1, 7, 0, 6, 11), 1, 0))
+        .isEqualTo(new CreatedTimeReply(5, 10));
   }
 }

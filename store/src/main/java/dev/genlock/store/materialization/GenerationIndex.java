@@ -101,6 +101,13 @@ final class GenerationIndex {
     return hasClusterVersion3;
   }
 
+  /** Returns whether the correction with {@code epoch} may still change rows of {@code source}. */
+  boolean acceptsCorrection(IndexedSource source, long epoch, long nowMicros) {
+    return !hasClusterVersion3
+        || source.generation().openCorrections().reversed().stream()
+            .anyMatch(open -> open.epoch() == epoch && nowMicros < open.expiresMicros());
+  }
+
   boolean acceptsRestoredRows(IndexedSource source) {
     return source.generation().restoring() || !hasClusterVersion3;
   }

@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.OpenCorrection;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowLayout;
@@ -75,6 +76,14 @@ record IndexedSource(
   /** Returns the as-of time of the served or staged version that a {@link TableIds id} names. */
   long getAsOfMicros(int tableId) {
     return (staged != null && TableIds.isStaged(tableId) ? staged : served).asOfMicros();
+  }
+
+  /** Returns the epoch of the newest correction that is open at {@code nowMicros}, or 0. */
+  long getOpenCorrectionEpoch(long nowMicros) {
+    List<OpenCorrection> corrections = generation.openCorrections();
+    return corrections.isEmpty() || corrections.getLast().expiresMicros() <= nowMicros
+        ? 0
+        : corrections.getLast().epoch();
   }
 
   long getNewestAsOfMicros() {

@@ -182,7 +182,13 @@ public final class Materializer {
           "the keyspace of shard " + write.shardId() + " is switching to new shards");
     }
     WriteValidator.validate(write, keyspace, generations, session.getClusterTimeMicros());
-    node.memory.checkWrite(writer.getState(), write);
+    node.memory.checkWrite(
+        writer.getState(),
+        write,
+        sourceId ->
+            WriteValidator.getSource(generations, sourceId)
+                    .getOpenCorrectionEpoch(session.getClusterTimeMicros())
+                != 0);
     Write.Callback callback =
         (supersededRows, failure) -> {
           if (failure == null) {

@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.Table;
@@ -19,7 +20,7 @@ import java.util.function.LongSupplier;
  * overwrite and delete rows, because that takes no more memory.
  */
 public final class MemoryGuard {
-  /** Tombstones of absent keys may exceed the limit by this factor. */
+  /** Tombstones of absent keys, and trailers, may exceed the limit by this factor. */
   private static final double TOMBSTONE_FRACTION = 1.05;
 
   /** The end of the memory is kept for the sources that take less than this fraction of it. */
@@ -62,8 +63,12 @@ public final class MemoryGuard {
                 100 * (1 - MemoryLimits.BACKGROUND_FRACTION)));
   }
 
-  /** Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}. */
-  void checkWrite(ShardState state, ClientRequest.Write write) {
+  /**
+   * Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}.
+   *
+   * @param addsTrailer whether the rows of a source generation now gain a trailer
+   */
+  void checkWrite(ShardState state, ClientRequest.Write write, IntPredicate addsTrailer) {
     if (allowsBackgroundWork()) {
       return;
     }
@@ -74,7 +79,7 @@ public final class MemoryGuard {
           case REPLACE -> throw createBackgroundFailure();
         };
     if ((isLoad || isLastinglyFull())
-        && needsMemory(state, new RowBlockReader(write.rows()), _ -> true)) {
+        && needsMemory(state, new RowBlockReader(write.rows()), _ -> true, addsTrailer)) {
       throw isLoad
           ? createBackgroundFailure()
           : new GenlockException(
@@ -88,7 +93,7 @@ public final class MemoryGuard {
           sourceId ->
               bytesBySourceId.computeIfAbsent(sourceId, getSourceBytes::applyAsLong)
                   > SMALL_SOURCE_FRACTION * limitBytes;
-      if (needsMemory(state, new RowBlockReader(write.rows()), isLarge)) {
+      if (needsMemory(state, new RowBlockReader(write.rows()), isLarge, addsTrailer)) {
         throw new GenlockException(
             ErrorCode.INSUFFICIENT_MEMORY,
             "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
@@ -107,13 +112,16 @@ public final class MemoryGuard {
   void checkSlice(ShardState state, Write write) {
     if ((write.isMergeLoad || write.kind == Write.Kind.RESTORE)
         && !allowsBackgroundWork()
-        && needsMemory(state, write.readRemainingRows(), _ -> true)) {
+        && needsMemory(state, write.readRemainingRows(), _ -> true, _ -> false)) {
       throw createBackgroundFailure();
     }
   }
 
   private boolean needsMemory(
-      ShardState state, RowBlockReader row, IntPredicate isRestrictedSource) {
+      ShardState state,
+      RowBlockReader row,
+      IntPredicate isRestrictedSource,
+      IntPredicate addsTrailer) {
     byte[] block = row.getBuffer();
     boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
     while (row.next()) {
@@ -128,9 +136,12 @@ public final class MemoryGuard {
                   row.getKeyLength(),
                   NO_OUTPUT,
                   0);
-      if (row.getRowLength() > storedLength
+      boolean isTombstone = RowHeader.isTombstone(block, row.getRowOffset());
+      boolean countsTrailer =
+          !allowsTombstones && !isTombstone && addsTrailer.test(row.getTableId());
+      if (row.getRowLength() + (countsTrailer ? RowTrailer.SIZE : 0) > storedLength
           && isRestrictedSource.test(row.getTableId())
-          && !(allowsTombstones && RowHeader.isTombstone(block, row.getRowOffset()))) {
+          && !(allowsTombstones && isTombstone)) {
         return true;
       }
     }

@@ -5,7 +5,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.SourceGeneration;
-import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
@@ -28,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A correction of a written row that is dated in the future revokes that row. The key's served
  * row keeps the revoked times in every data version, so neither a replay nor a merge restores it.
+ *
+ * <p>A correction is ordered by its epoch, however late it reaches a key: it precedes every row
+ * whose arrival epoch is not below its own.
  */
 final class RowMerger {
   private final GenerationIndex generations;
@@ -56,8 +58,7 @@ final class RowMerger {
     if (write.kind == Write.Kind.SNAPSHOT) {
       WriteValidator.checkLoad(generations, write.argument);
     } else if (write.kind == Write.Kind.CORRECTION) {
-      WriteValidator.checkCorrection(generations, write.readRemainingRows(), write.argument);
-      checkFutureRows(state, expandedRows, write.argument);
+      checkCorrection(state, expandedRows, write.argument);
     } else if (write.kind == Write.Kind.RESTORE) {
       WriteValidator.checkRestore(generations, write.readRemainingRows());
     }
@@ -157,38 +158,53 @@ final class RowMerger {
     }
   }
 
-  /**
-   * Refuses a correction until it can recognize the replay of every row that it precedes. A trailer
-   * holds two such times, and none of the rows that a future as-of time hides.
-   */
-  private void checkFutureRows(ShardState state, RowBlockWriter expandedRows, long epoch) {
+  private void checkCorrection(ShardState state, RowBlockWriter expandedRows, long epoch) {
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
       IndexedSource source = generations.findSource(RowExpander.getTableId(next.getTableId()));
       if (source == null || next.getRowLength() == 0) {
         continue;
       }
+      WriteValidator.checkCorrection(source, epoch);
       loadRow(source, next);
-      if (!findCurrentRow(state, source.getId(), next) || getCurrentEpoch() >= epoch) {
+      boolean hasCurrentRow = findCurrentRow(state, source.getId(), next);
+      if (hasCurrentRow && getCurrentEpoch() >= epoch) {
         continue;
       }
-      long currentMicros = getCurrentOrderMicros();
-      long unknownMicros =
-          generations.revokesRows()
-                  && !RowTrailer.isLegacy(
-                      entry.currentRow, entry.currentOffset, entry.currentLength)
-              ? Math.max(getCurrentTimes().secondMicros(), source.getNewestAsOfMicros() + 1)
-              : currentMicros;
-      long earliestMicros = Math.min(currentMicros, unknownMicros);
-      if (earliestMicros > Math.max(nowMicros, getOrderMicros())) {
+      if (!generations.acceptsCorrection(source, epoch, nowMicros)
+          && isRetained(source.generation().getRetentionFloorMicros(nowMicros))) {
         throw new GenlockException(
-            ErrorCode.UNAVAILABLE,
-            ("a corrected key of %s has rows that are dated up to %s, whose replays the correction could not recognize;"
-                    + " stop their producer and repeat the correction after %s, or date it no earlier than that")
-                .formatted(
-                    source.getName(),
-                    Timestamps.format(currentMicros),
-                    Timestamps.format(earliestMicros)));
+            ErrorCode.CONFLICT,
+            ("%s has no open correction with epoch %d, so rows that were written since cannot be recognized;"
+                    + " check the rows, and correct those that are still wrong under a new idempotency key")
+                .formatted(source.getName(), epoch));
       }
+      if (hasCurrentRow) {
+        checkFutureRows(source);
+      }
+    }
+  }
+
+  /**
+   * Refuses a correction until it can recognize the replay of every row that it precedes. A trailer
+   * holds two such times, and none of the rows that a future as-of time hides.
+   */
+  private void checkFutureRows(IndexedSource source) {
+    long currentMicros = getCurrentOrderMicros();
+    long unknownMicros =
+        generations.revokesRows()
+                && !RowTrailer.isLegacy(entry.currentRow, entry.currentOffset, entry.currentLength)
+            ? Math.max(getCurrentTimes().secondMicros(), source.getNewestAsOfMicros() + 1)
+            : currentMicros;
+    long earliestMicros = Math.min(currentMicros, unknownMicros);
+    if (earliestMicros > Math.max(nowMicros, getOrderMicros())) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          ("a corrected key of %s has rows that are dated up to %s, whose replays the correction could not recognize;"
+                  + " stop their producer and send the correction under a new idempotency key after %s, or date it no earlier than that")
+              .formatted(
+                  source.getName(),
+                  Timestamps.format(currentMicros),
+                  Timestamps.format(earliestMicros)));
     }
   }
 
@@ -271,9 +287,10 @@ final class RowMerger {
     boolean hasCurrentRow = findCurrentRow(state, source.getId(), key);
     boolean isCorrection = write.kind == Write.Kind.CORRECTION;
     if (isCorrection) {
-      if ((hasCurrentRow && isCurrentRowLaterWrite(write))
-          || !tryMarkAsCorrection(hasCurrentRow, write.argument)) {
+      if (!tryMarkAsCorrection(hasCurrentRow, write.argument)) {
         return false;
+      } else if (!generations.acceptsCorrection(source, write.argument, nowMicros)) {
+        return hasCurrentRow && compareToCurrentRow(row, offset, length) == 0;
       }
     } else if (hasCurrentRow && isRevokedByCurrentRow()) {
       return false;
@@ -310,6 +327,7 @@ final class RowMerger {
                       entry.currentOffset,
                       entry.currentLength)
                   == 0;
+      markArrival(source, hasCurrentRow);
       isSaved = addIfNewer(source, source.getId(), key, hasCurrentRow);
       isTied = hasEqualTimes && !isSaved;
       if (write.kind == Write.Kind.PUSH
@@ -444,10 +462,13 @@ final class RowMerger {
       long currentMicros = getCurrentOrderMicros();
       if (currentEpoch > epoch) {
         return false;
-      } else if (currentEpoch == epoch) {
-        // A repetition must not replace the rows that were written since its first attempt.
+      } else if (currentEpoch == epoch || getCurrentArrivalEpoch() >= epoch) {
+        // The current row is this correction, or was written after it.
         barrierMicros =
-            RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+            Math.max(
+                barrierMicros,
+                RowTrailer.getBarrierMicros(
+                    entry.currentRow, entry.currentOffset, entry.currentLength));
       } else if (currentMicros > Math.max(barrierMicros, nowMicros)) {
         barrierMicros = Math.max(barrierMicros, nowMicros);
         revokedTimes = new SupersededTimes(currentMicros, 0);
@@ -469,18 +490,23 @@ final class RowMerger {
     }
   }
 
-  /**
-   * Returns whether {@code correction} is a repeat whose first attempt left no trailer on this key,
-   * and the current row, which was created since then, would have replaced that attempt's row.
-   */
-  private boolean isCurrentRowLaterWrite(Write correction) {
-    long createdMicros = RowHeader.getCreatedTimeMicros(entry.currentRow, entry.currentOffset);
-    return correction.firstAttemptMicros != 0
-        && getCurrentEpoch() < correction.argument
-        && createdMicros > correction.firstAttemptMicros
-        // A created time in the future does not tell when the row was written.
-        && createdMicros <= nowMicros + TimeLimits.MAX_CLOCK_SKEW_MICROS
-        && getCurrentOrderMicros() > RowHeader.getEventTimeMicros(row, offset);
+  /** Orders the row after the open corrections, unless it replays a row that preceded them. */
+  private void markArrival(IndexedSource source, boolean hasCurrentRow) {
+    long openEpoch = source.getOpenCorrectionEpoch(nowMicros);
+    if (openEpoch == 0 || RowTrailer.isCorrection(row, offset, length)) {
+      return;
+    }
+    long arrivalEpoch =
+        hasCurrentRow && getOrderMicros() <= getCurrentOrderMicros()
+            ? getCurrentArrivalEpoch()
+            : openEpoch;
+    if (arrivalEpoch != 0) {
+      setRow(RowTrailer.setArrivalEpoch(row, offset, length, arrivalEpoch));
+    }
+  }
+
+  private long getCurrentArrivalEpoch() {
+    return RowTrailer.getArrivalEpoch(entry.currentRow, entry.currentOffset, entry.currentLength);
   }
 
   private long getOrderMicros() {

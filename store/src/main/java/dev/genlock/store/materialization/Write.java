@@ -41,9 +41,6 @@ final class Write {
   /** Whether the rows of a MERGE are those of a load, and not of a stream. */
   boolean isMergeLoad;
 
-  /** See {@link ClientRequest.Write#firstAttemptMicros}. */
-  long firstAttemptMicros;
-
   /** Where the rows go. */
   enum Kind {
     /** To every data version that accepts their time. A newer event time proves progress. */
@@ -110,7 +107,6 @@ final class Write {
     Write write = new Write(request.rows(), kind, argument, plans, nowNanos, callback);
     write.session = kind == Kind.SNAPSHOT ? null : request.writer();
     write.isMergeLoad = request.kind() == ClientRequest.WriteKind.LOAD;
-    write.firstAttemptMicros = request.firstAttemptMicros();
     return write;
   }
 

@@ -100,15 +100,12 @@ final class WriteValidator {
   }
 
   /** A switch drops the trailers by which the repetition of a correction is recognized. */
-  static void checkCorrection(GenerationIndex generations, RowBlockReader rows, long epoch) {
-    while (rows.next()) {
-      IndexedSource source = generations.findSource(rows.getTableId());
-      if (source != null && source.served().stateEpoch() > epoch) {
-        throw new GenlockException(
-            ErrorCode.CONFLICT,
-            "%s switched to data version %d during the correction; repeat it, under a new idempotency key if it has one"
-                .formatted(source.getName(), source.served().number()));
-      }
+  static void checkCorrection(IndexedSource source, long epoch) {
+    if (source.served().stateEpoch() > epoch) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "%s switched to data version %d during the correction; repeat it, under a new idempotency key if it has one"
+              .formatted(source.getName(), source.served().number()));
     }
   }
 

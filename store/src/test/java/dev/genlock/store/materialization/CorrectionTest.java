@@ -137,7 +137,7 @@ class CorrectionTest {
 
   @Test
   void repeatedCorrectionDoesNotReplaceALaterWrite() {
-    long epoch = shard.changeImage(_ -> {});
+    long epoch = shard.openCorrection();
     shard.write(Write.Kind.CORRECTION, epoch, new Row(1, 800, 1.0));
     shard.push(new Row(1, 900, 2.0));
     shard.write(Write.Kind.CORRECTION, epoch, new Row(1, 800, 1.0));
@@ -151,7 +151,7 @@ class CorrectionTest {
 
   @Test
   void delayedCorrectionLosesToALaterOne() {
-    long earlierEpoch = shard.changeImage(_ -> {});
+    long earlierEpoch = shard.openCorrection();
     shard.overwrite(new Row(1, 800, 2.0));
     shard.write(Write.Kind.CORRECTION, earlierEpoch, new Row(1, 900, 1.0));
     assertThat(shard.read(1)).isEqualTo(2.0);
@@ -307,7 +307,7 @@ class CorrectionTest {
    * Checks that the correction is refused without effect until {@code seconds}, and then makes it.
    */
   private void correctFrom(long seconds, Row row) {
-    long epoch = shard.changeImage(_ -> {});
+    long epoch = shard.openCorrection();
     Double before = shard.read(row.key());
     shard.nowSeconds = seconds - 1;
     assertThat(shard.write(Write.Kind.CORRECTION, epoch, row).failure.getCode())

@@ -26,6 +26,7 @@ class MemoryGuardTest {
 
   private long reclaimablePercent;
   private long sourcePercent;
+  private boolean hasOpenCorrection;
 
   @BeforeEach
   void storeRow() {
@@ -49,6 +50,14 @@ class MemoryGuardTest {
     assertThat(isAccepted(200, WriteKind.PUSH, STORED_KEY, true)).isTrue();
     assertThat(isAccepted(104, WriteKind.PUSH, NEW_KEY, true)).isTrue();
     assertThat(isAccepted(105, WriteKind.PUSH, NEW_KEY, true)).isFalse();
+  }
+
+  @Test
+  void arrivalEpochsExceedTheLimitOnlyAsFarAsTombstones() {
+    hasOpenCorrection = true;
+    assertThat(isAccepted(104, WriteKind.PUSH, STORED_KEY, false)).isTrue();
+    assertThat(isAccepted(105, WriteKind.PUSH, STORED_KEY, false)).isFalse();
+    assertThat(isAccepted(200, WriteKind.PUSH, STORED_KEY, true)).isTrue();
   }
 
   @Test
@@ -85,7 +94,8 @@ class MemoryGuardTest {
       new MemoryGuard("test", () -> usedPercent, () -> reclaimablePercent, _ -> sourcePercent, 100)
           .checkWrite(
               shard.state,
-              new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()));
+              new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()),
+              _ -> hasOpenCorrection);
       return true;
     } catch (GenlockException e) {
       assertThat(e.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);

@@ -46,6 +46,9 @@ class RowModelTest {
             .thenComparingInt(Stored::sequence);
   }
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Correction(Row row, byte[] block, long epoch, int sequence) {}
+
   private static final class Version {
     final int number;
     final long asOfSeconds;
@@ -70,6 +73,13 @@ class RowModelTest {
     private @Nullable Version staged;
     private @Nullable Stored written;
     private long erasedSeconds;
+    private final List<Correction> corrections = new ArrayList<>();
+
+    /** The step at which the written row's time was first written. */
+    private int arrivalSequence;
+
+    /** The step at which the newest correction that has reached the key was opened. */
+    private int correctedSequence;
 
     Run(ShardFixture shard, int seed) {
       this.shard = shard;
@@ -83,13 +93,14 @@ class RowModelTest {
 
     void runSteps() {
       while (steps.size() < STEP_COUNT) {
-        switch (random.nextInt(24)) {
+        switch (random.nextInt(27)) {
           case 0, 1, 2, 3, 4 -> push(pickSeconds());
           case 5, 6, 7, 8 -> push(writtenTimes.isEmpty() ? pickSeconds() : pickWrittenSeconds());
           case 9, 10, 11, 12 -> correct(pickSeconds());
           case 13, 14, 15, 16, 17, 18 -> advanceVersion();
           case 19 -> shard.restartProducer();
           case 20 -> erase();
+          case 21, 22, 23 -> repeatCorrection();
           default -> shard.nowSeconds += random.nextInt(12);
         }
         Stored expected = findServedRow();
@@ -120,6 +131,9 @@ class RowModelTest {
     private void addWrittenRow(Stored row) {
       writtenTimes.add(row.orderSeconds);
       if (written == null || Stored.ORDER.compare(row, written) > 0) {
+        if (written == null || row.orderSeconds > written.orderSeconds) {
+          arrivalSequence = row.sequence;
+        }
         written = row;
       }
     }
@@ -135,18 +149,43 @@ class RowModelTest {
 
     private void correct(long seconds) {
       Row row = createRow("correct", seconds);
-      long epoch = shard.changeImage(_ -> {});
-      Result result = write(Write.Kind.CORRECTION, epoch, row);
+      corrections.add(
+          new Correction(
+              row, shard.encodeRows(SOURCE_ID, row), shard.openCorrection(), steps.size()));
+      if (random.nextInt(3) > 0) {
+        sendCorrection(corrections.getLast());
+      }
+    }
+
+    private void repeatCorrection() {
+      if (!corrections.isEmpty()) {
+        sendCorrection(corrections.get(random.nextInt(corrections.size())));
+      }
+    }
+
+    private void sendCorrection(Correction correction) {
+      Row row = correction.row;
+      long seconds = row.seconds();
+      long epoch = correction.epoch;
+      steps.add("%d: send %s".formatted(shard.nowSeconds, row));
+      Result result = awaitResult(shard.submit(Write.Kind.CORRECTION, epoch, correction.block));
       Stored current = findServedRow();
       long currentSeconds = current == null ? seconds : current.orderSeconds;
       long presentSeconds = Math.max(seconds, shard.nowSeconds);
       if (result.failure != null) {
         assertThat(result.failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(currentSeconds).as("%s", steps).isGreaterThan(presentSeconds);
-      } else if (seconds > erasedSeconds) {
+      } else if (seconds > erasedSeconds && correction.sequence > correctedSequence) {
+        correctedSequence = correction.sequence;
+        if (current != null && current.equals(written) && arrivalSequence > correction.sequence) {
+          currentSeconds = seconds;
+        }
         Stored stored =
             new Stored(
-                row, Math.clamp(currentSeconds, seconds, presentSeconds), epoch, steps.size());
+                row,
+                Math.clamp(currentSeconds, seconds, presentSeconds),
+                epoch,
+                correction.sequence);
         if (currentSeconds > presentSeconds) {
           writtenTimes.stream().filter(time -> time > presentSeconds).forEach(revokedTimes::add);
           written = null;
@@ -169,6 +208,12 @@ class RowModelTest {
       shard.nowSeconds = erasedSeconds + 1;
       written = null;
       versions.forEach(version -> version.ownRow = null);
+      finishCorrections();
+    }
+
+    private void finishCorrections() {
+      corrections.forEach(correction -> shard.finishCorrection(correction.epoch));
+      corrections.clear();
     }
 
     private void advanceVersion() {
@@ -182,6 +227,7 @@ class RowModelTest {
         steps.add(shard.nowSeconds + ": switch");
         shard.seal();
         served = staged;
+        finishCorrections();
         staged = null;
       } else if (random.nextBoolean()) {
         staged = new Version(versions.size(), shard.nowSeconds + random.nextInt(-20, 4));
@@ -208,7 +254,10 @@ class RowModelTest {
 
     /** Runs only the entries that the write needs, so that a merge stays unfinished. */
     private Result write(Write.Kind kind, long argument, Row row) {
-      Result result = shard.submit(kind, argument, SOURCE_ID, row);
+      return awaitResult(shard.submit(kind, argument, SOURCE_ID, row));
+    }
+
+    private Result awaitResult(Result result) {
       while (!result.isDone) {
         shard.runStep();
         shard.runWorkers();

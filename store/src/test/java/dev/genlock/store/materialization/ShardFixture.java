@@ -18,6 +18,7 @@ import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.OpenCorrection;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.DerivedColumns;
@@ -93,7 +94,7 @@ final class ShardFixture implements AutoCloseable {
   private ClusterImage image = ClusterImage.EMPTY;
   private int nextTableId = 100;
   private int nextVersionNumber = 1;
-  private long createdMicros;
+  long createdMicros;
 
   /** The outcome of a write. */
   static final class Result {
@@ -300,7 +301,33 @@ final class ShardFixture implements AutoCloseable {
   }
 
   BitSet overwrite(Row row) {
-    return write(Write.Kind.CORRECTION, changeImage(_ -> {}), row).supersededRows;
+    long epoch = openCorrection();
+    Result result = write(Write.Kind.CORRECTION, epoch, row);
+    finishCorrection(epoch);
+    return result.supersededRows;
+  }
+
+  /** Opens a correction of every source for an hour, and returns its epoch. */
+  long openCorrection() {
+    return editCorrections(
+        corrections ->
+            corrections.add(
+                new OpenCorrection(image.epoch() + 1, (nowSeconds + 3600) * 1_000_000)));
+  }
+
+  void finishCorrection(long epoch) {
+    editCorrections(corrections -> corrections.removeIf(open -> open.epoch() == epoch));
+  }
+
+  private long editCorrections(Consumer<List<OpenCorrection>> edit) {
+    return changeImage(
+        editor -> {
+          for (SourceGeneration source : image.sources().values()) {
+            List<OpenCorrection> corrections = new ArrayList<>(source.openCorrections());
+            edit.accept(corrections);
+            editor.sources.put(source.withOpenCorrections(corrections));
+          }
+        });
   }
 
   Result write(Write.Kind kind, long argument, Row... rows) {

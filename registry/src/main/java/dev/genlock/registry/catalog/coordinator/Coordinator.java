@@ -244,6 +244,13 @@ public final class Coordinator {
       case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
       case AdminRequest.RecordWrite write ->
           recordWrite(keys.qualifyWrite(write, call.options().caller()));
+      case AdminRequest.FinishCorrection finish -> {
+        checkClusterVersion3(finish);
+        // It is idempotent, so its key need not evict others.
+        yield execute(
+            new AdminEnvelope(finish, call.options().withIdempotencyKey(null)),
+            leader.createEmptyEvidence());
+      }
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
       case AdminRequest.ImportErasures records -> importErasures(call, records);
       case AdminRequest.DropErasures _ -> execute(call, leader.createEmptyEvidence());
@@ -355,12 +362,19 @@ public final class Coordinator {
                                 prepared.growth())));
   }
 
+  /** A voter of release 0.2.0 would stop at a logged request that it cannot decode. */
+  private void checkClusterVersion3(AdminRequest<?> request) {
+    if (!leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          request.getClass().getSimpleName()
+              + " needs cluster version 3; run 'genlock cluster upgrade'");
+    }
+  }
+
   /** The request is its own idempotency key, and leaves half of the pending requests to others. */
   private CompletableFuture<byte[]> recordWrite(AdminRequest.RecordWrite write) {
-    if (leader.host.getImage().clusterVersion() < ClusterVersion.RELEASE_0_3) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT, "RecordWrite needs cluster version 3; run 'genlock cluster upgrade'");
-    }
+    checkClusterVersion3(write);
     if (pendingRequestCount > MAX_PENDING_REQUEST_COUNT / 2) {
       throw new GenlockException(
           ErrorCode.OVERLOADED, "the registry has " + pendingRequestCount + " requests pending");

@@ -59,7 +59,7 @@ final class IdempotencyKeys {
         write.keyHash() ^ callerHash,
         write.rowsHash(),
         write.createdMicros(),
-        write.correction());
+        write.correctionEpoch());
   }
 
   /**

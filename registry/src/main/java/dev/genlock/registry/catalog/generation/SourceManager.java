@@ -88,16 +88,6 @@ public final class SourceManager {
     return warnings;
   }
 
-  /** Raises the epoch, which orders the correction after all earlier ones. */
-  public static void recordCorrection(CatalogEditor editor, AdminRequest.RecordCorrection request) {
-    String name =
-        editor.getSourceName(editor.getSource(request.source(), request.generation()).id());
-    checkSize("row_count", request.rowCount());
-    editor.image.requireNewEpoch();
-    editor.recordChange(
-        "overwrite", "%s, %d rows".formatted(name, request.rowCount()), List.of(name));
-  }
-
   /** Gives each source generation on a shard a gap, because acknowledged rows may be lost. */
   public static void recordDataLoss(CatalogEditor editor, int shardId) {
     int keyspaceId = Objects.requireNonNull(editor.image.rosters.find(shardId)).keyspaceId();

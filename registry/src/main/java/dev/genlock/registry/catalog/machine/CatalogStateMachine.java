@@ -8,7 +8,6 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.protocol.admin.HistoryReply;
@@ -17,6 +16,7 @@ import dev.genlock.protocol.admin.UpgradeReply;
 import dev.genlock.protocol.admin.WriteLedger;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.generation.CorrectionManager;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataSwitcher;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
@@ -348,11 +348,8 @@ public final class CatalogStateMachine {
       case AdminRequest.DropErasures drop -> ErasureManager.dropErasures(editor, drop);
       case AdminRequest.OpenWriter open -> WriterManager.openWriter(editor, open);
       case AdminRequest.RecordWrite write ->
-          new CreatedTimeReply(
-              writes.recordWrite(
-                  write,
-                  editor.getSource(write.source(), write.generation()).id(),
-                  editor.nowMicros));
+          writes.recordWrite(
+              write, editor.getSource(write.source(), write.generation()).id(), editor.nowMicros);
       case AdminRequest.CollectGarbage _ -> GarbageCollector.collectGarbage(editor, evidence);
       case AdminRequest.Change change -> {
         executeChange(change, editor, evidence);
@@ -373,7 +370,9 @@ public final class CatalogStateMachine {
       case AdminRequest.CheckpointWriter checkpoint ->
           WriterManager.checkpointWriter(editor, checkpoint);
       case AdminRequest.RecordCorrection correction ->
-          SourceManager.recordCorrection(editor, correction);
+          CorrectionManager.recordCorrection(editor, correction);
+      case AdminRequest.FinishCorrection finish ->
+          CorrectionManager.finishCorrection(editor, finish);
       case AdminRequest.CloseWriter close -> WriterManager.closeWriter(editor, close);
       case AdminRequest.UploadCatalogPart part -> RestoreManager.uploadCatalogPart(editor, part);
       case AdminRequest.BeginRestore begin ->
