@@ -118,6 +118,16 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
+  @ExpectedToFail("unreachable-client-port-blocks-writes")
+  void writesAvoidANodeWhoseClientPortIsBlocked() {
+    startCluster(3);
+    cluster.network.blockPort(getStore(1).getClientAddress());
+    writeForSeconds(40);
+
+    assertWritesSucceedWithin(20_000);
+  }
+
+  @Test
   void unreachableNodeReturnsWhenItsLinksDo() {
     startCluster(3);
     for (int number = 2; number <= 3; number++) {

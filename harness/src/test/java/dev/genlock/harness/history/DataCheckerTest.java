@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are in seconds. Each view generation follows the source generation with its number. */
 class DataCheckerTest {
@@ -275,6 +276,24 @@ class DataCheckerTest {
     operations.removeLast();
     add(27, 28, new SetRetention(SOURCE, null), null);
     assertThat(checkWithRead(42, NO_ROW)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  @ExpectedToFail("key-model-expires-hidden-write")
+  void acceptsAWrittenRowThatOutlivesTheLaterRowOfAnArchivedVersion() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    push(9, createRow(9), 0);
+    load(12, 13, 1, 11, createRow(10));
+    load(15, 16, 2, 8);
+    add(33, 34, new SetRetention(SOURCE, null), null);
+    read(40, createRow(9));
+    add(42, 43, new Revert(SOURCE, null, 3, Map.of(1, 1)), null);
+    read(44, NO_ROW);
+    assertThat(checkWithRead(46, createRow(9))).containsExactly(Promise.P3);
+    add(50, 51, new Revert(SOURCE, 0, 4, Map.of(1, 0)), null);
+    assertThat(checkWithRead(52, createRow(9))).isEmpty();
+    assertThat(checkWithRead(52, NO_ROW)).containsExactly(Promise.P3);
+    assertThat(checkWithRead(52, createRow(10))).containsExactly(Promise.P3);
   }
 
   @Test
