@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idle reader's generation is stopped, and its manifest is revoked. */
 class WithdrawnRouteTest extends SourceClusterFixture {
@@ -32,14 +31,12 @@ class WithdrawnRouteTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("withdrawn-route-of-stopped-view-is-unavailable")
   void readOfAStoppedGenerationNamesTheRevocation() {
     callAdmin(new AdminRequest.StopView("orders_view", 1, true));
     assertLaterReadIsRefusedAsRevoked();
   }
 
   @Test
-  @ExpectedToFail("withdrawn-route-of-stopped-view-is-unavailable")
   void readOfARetiredGenerationNamesTheRevocation() {
     callAdmin(new AdminRequest.RetireView("orders_view", 1, true));
     assertLaterReadIsRefusedAsRevoked();

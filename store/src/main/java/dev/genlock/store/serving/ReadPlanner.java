@@ -16,6 +16,7 @@ import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +174,7 @@ final class ReadPlanner {
    */
   Plan checkRequest(int requestIndex, boolean checkPending) {
     boolean skips = skipsPending[requestIndex];
+    boolean lacksView = false;
     blockedShards.clear();
     for (int i = requestIndex == 0 ? 0 : lookupEnds[requestIndex - 1];
         i < lookupEnds[requestIndex];
@@ -181,8 +183,10 @@ final class ReadPlanner {
       PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
       boolean isPending = pending.contains(sourceIds[i], hashes[i]);
       skipped[i] = isPending;
-      if (!lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i])
-          || (isPending && (!skips || pending.holdsReads()))) {
+      boolean isComplete =
+          lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i]);
+      lacksView |= !isComplete;
+      if (!isComplete || (isPending && (!skips || pending.holdsReads()))) {
         blockedShards.add(shard);
       }
       if (isPending) {
@@ -192,8 +196,9 @@ final class ReadPlanner {
     if (blockedShards.isEmpty()) {
       return Plan.PLANNED;
     }
+    ServingRoute route = Objects.requireNonNull(routes[requestIndex]);
     routes[requestIndex] = null;
-    return Plan.BLOCKED;
+    return lacksView && route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.BLOCKED;
   }
 
   private Plan planGroups(
@@ -288,7 +293,7 @@ final class ReadPlanner {
     if (projector == null) {
       ViewTransform transform = route.transforms.apply(viewId);
       if (transform == null) {
-        return Plan.NOT_COMPILED;
+        return route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.NOT_COMPILED;
       }
       projector = projectorCache.addProjector(viewId, transform, buffer, maskOffset, wordCount);
       if (projector == null || --remainingProjectorCount < 0) {

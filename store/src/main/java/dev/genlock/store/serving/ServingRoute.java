@@ -72,6 +72,14 @@ final class ServingRoute {
     this.lastLease = lastLease;
   }
 
+  /**
+   * Returns whether the newest image no longer admits the route. Its views may then be stopped, so
+   * a caller must not wait for them.
+   */
+  boolean isWithdrawn() {
+    return lastLease != null;
+  }
+
   int getViewCount() {
     return views.length / VIEW_LENGTH;
   }
