@@ -245,7 +245,7 @@ final class KeyModel {
           return served != null
                   && served.orderMicros() <= version.asOfMicros()
                   && served.orderMicros() < floorMicros
-              ? List.of(next, next.expireThrough(served.orderMicros()))
+              ? List.of(next, next.expireOwnRow(served))
               : List.of(next);
         });
   }

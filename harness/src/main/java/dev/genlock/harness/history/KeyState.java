@@ -146,6 +146,22 @@ record KeyState(
         Math.max(expiredThroughMicros, timeMicros));
   }
 
+  /**
+   * Returns the state in which the version has lost {@code ownRow} to an earlier retention. An
+   * older written row remains, because another version may have served it beyond that retention.
+   */
+  KeyState expireOwnRow(StoredRow ownRow) {
+    return new KeyState(
+        version,
+        null,
+        ownRow.equals(written) ? null : written,
+        correctedRowsByVersion,
+        0,
+        revocationNumber,
+        erasureCount,
+        Math.max(expiredThroughMicros, ownRow.orderMicros));
+  }
+
   /** Returns the state in which the written row that the as-of time hides has expired. */
   KeyState dropWrittenRow() {
     return new KeyState(

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are in seconds. Each view generation follows the source generation with its number. */
 class DataCheckerTest {
@@ -279,7 +278,6 @@ class DataCheckerTest {
   }
 
   @Test
-  @ExpectedToFail("key-model-expires-hidden-write")
   void acceptsAWrittenRowThatOutlivesTheLaterRowOfAnArchivedVersion() {
     add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
     push(9, createRow(9), 0);
