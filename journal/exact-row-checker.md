@@ -9,9 +9,10 @@
 | An erasure removed every stored row | Its time alone decides, and must not precede an acknowledged row. |
 | The rule of source lag (P6) omitted deleted keys | A tombstone counts as a row, unless both generations may lack the key. |
 | Memory refusals had 3.1 s of grace | 1 s again. |
-| Purges have 120 s of their own | Kept. With the purges inside the 30 s of the final calls, 1 of 100 seeds failed (41010091) while it waited for a purge. The manual allows 200 s for the checkpoints. Why that purge took over 23 s was not found. |
+| Purges have 120 s of their own | They count towards the 30 s of the final calls again; see `bug-simulated-purge-exceeds-limit.md`. |
 
 **Runs.** With the first three rules, over 2,000 seeds from 41001000 and 320 from 41000000 had no failure. With the first five, 550 seeds from 41020000 had none. The goal of 20,000 was not reached.
 On the classes of 0.2.0, the first three rules and the checks of as-of times and fed rollbacks fail 19 of the 40 seeds from 41000000.
+The complete checker and scenario of 2fb77f26, run on the server, client and simulator of 5726c125, fail 21 of the 40 seeds from 73000000. The first violation is a load sealed below an earlier retention's floor in 19, an erasure dated before a stored row in one, and a fed generation's wrong version in one.
 
 The simulator's rows are at most 3 s ahead, so it rarely corrects a future row. `RowModelTest` does that often, on one key; it passed 2,000 seeds, of which CI runs 300.

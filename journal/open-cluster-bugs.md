@@ -7,7 +7,7 @@
 | Test | Result |
 |---|---|
 | `RelayRouterTest`, the last acknowledgement within 50 ms (raised to 110) | Passes, and is restored. |
-| `RelayRouterTest.silentRelayIsBypassedAndThenAvoided`, 90 to 150 ms | Takes 255 ms. The bound follows the relay timeout, which a08be186 raised on purpose because it expired for almost every entry on slow machines. Not restored. |
-| `LargeClusterTest`, all reads ended 150 ms after an outage | 892 of 1,040 have. 32167979 made the probes rarer, and tightened the same test's limit on connection attempts from a third to an eighth of the reads. Not restored. |
+| `RelayRouterTest.silentRelayIsBypassedAndThenAvoided`, 90 to 150 ms | Takes 255 ms. The bound follows the relay timeout, which a08be186 raised on purpose because it expired for almost every entry on slow machines. Healthy replication took 200 ms there (`relay-groups.md`), so no fixed timeout meets both. No promise rests on the bound: a silent relay stalls the commit as a reader anyway. Not restored. |
+| `LargeClusterTest`, all reads ended 150 ms after an outage | Restored; see `bug-reads-resume-late-after-outage.md`. |
 
 The exceptions in `docs/guarantees.md` for rows in flight, under the loss of a zone while replicas move and at a primary whose disk stalls, remain. No fix was tried.

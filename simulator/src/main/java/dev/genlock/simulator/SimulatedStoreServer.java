@@ -205,6 +205,10 @@ final class SimulatedStoreServer implements Server {
     return settings.clientAddress();
   }
 
+  Address getPeerAddress() {
+    return settings.peerAddress();
+  }
+
   /** Returns the epoch of the newest process's image. */
   long getEpoch() {
     return newestImage.get().epoch();

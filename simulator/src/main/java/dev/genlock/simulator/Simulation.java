@@ -39,14 +39,14 @@ public final class Simulation {
   /** The time after the last fault from which every call must succeed. */
   private static final long RECOVERY_NANOS = 15 * SECOND_NANOS;
 
-  /** The limit on the setup without faults, and on the final calls. */
+  /** The limit on the setup without faults, and on the final calls with their two purges. */
   private static final long PHASE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
-
-  /** The limit on the two last purges together. The promise is 10 minutes for each. */
-  private static final long PURGE_TIMEOUT_NANOS = 120 * SECOND_NANOS;
 
   /** With more keys, a poll too rarely meets a write of its key. */
   private static final int MAX_POLLED_KEY_COUNT = 16;
+
+  /** With smaller batches a hot shard can be saturated, which would look like a stall. */
+  private static final int MIN_LASTING_CUT_BATCH_BYTES = 512;
 
   /** Far more than the scenario's rows need, and little enough to fill quickly. */
   private static final long MEMORY_LIMIT_BYTES = 32 << 20;
@@ -55,6 +55,7 @@ public final class Simulation {
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
   private BiPredicate<Double, Long> hasFilledMemory = (_, _) -> false;
+  private @Nullable LastingCut lastingCut;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
@@ -130,7 +131,7 @@ public final class Simulation {
       hasFilledMemory = cluster::hasFilledMemory;
       new RosterObserver(cluster, injector::handleRosterChange).poll();
       if (random.nextInt(10) > 0) {
-        runUntilDone(scenario, setup, "the setup");
+        runUntilDone(setup, "the setup");
       }
       if (shape.relaysAllCaches()) {
         new RandomPlacement(cluster).addCachesEverywhere();
@@ -140,14 +141,22 @@ public final class Simulation {
       if (settings.keyCount() <= MAX_POLLED_KEY_COUNT) {
         probes.forEach(probe -> probe.pollHotKeys(scheduler.getNowNanos() + faultNanos));
       }
-      if (random.nextInt(4) > 0) {
+      long faultEndNanos = scheduler.getNowNanos() + faultNanos;
+      if (shape.batchBytes() >= MIN_LASTING_CUT_BATCH_BYTES && optionalActors.nextBoolean()) {
+        LastingCut cut = new LastingCut(cluster, optionalActors, faultNanos, RECOVERY_NANOS);
+        lastingCut = cut;
+        faultEndNanos = cut.getEndNanos();
+        scheduler.schedule(
+            cut.getCheckEndNanos() - scheduler.getNowNanos(), scenario::stopRandomCalls);
+      } else if (random.nextInt(4) > 0) {
         scheduler.schedule(
             faultNanos + random.nextLong(5 * SECOND_NANOS), scenario::stopRandomCalls);
       }
-      scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
+      scheduler.runUntil(faultEndNanos + RECOVERY_NANOS);
       scheduler.trace("simulator", () -> "the quiet period begins");
+      cluster.storeServers.forEach(server -> server.getDisk().stopSyncingEachChunk());
       long quietEpoch = cluster.getImage().epoch();
-      runUntilDone(scenario, scenario.finish(), "the final calls");
+      runUntilDone(scenario.finish(), "the final calls");
       checkEpochs(cluster, quietEpoch);
     }
   }
@@ -205,21 +214,12 @@ public final class Simulation {
     }
   }
 
-  private void runUntilDone(Scenario scenario, CompletableFuture<Void> phase, String name) {
-    long callNanos = 0;
-    long purgeNanos = 0;
+  private void runUntilDone(CompletableFuture<Void> phase, String name) {
+    long deadlineNanos = scheduler.getNowNanos() + PHASE_TIMEOUT_NANOS;
     while (!phase.isDone() && scheduler.getFailure() == null) {
-      long startNanos = scheduler.getNowNanos();
-      scheduler.runUntil(startNanos + SECOND_NANOS / 10);
-      if (scenario.isAwaitingPurge()) {
-        purgeNanos += scheduler.getNowNanos() - startNanos;
-      } else {
-        callNanos += scheduler.getNowNanos() - startNanos;
-      }
-      if (callNanos > PHASE_TIMEOUT_NANOS) {
+      scheduler.runUntil(scheduler.getNowNanos() + SECOND_NANOS / 10);
+      if (scheduler.getNowNanos() > deadlineNanos) {
         reportFailure(new IllegalStateException("LIVENESS: " + name + " did not end in 30 s"));
-      } else if (purgeNanos > PURGE_TIMEOUT_NANOS) {
-        reportFailure(new IllegalStateException("LIVENESS: the purges did not end in 120 s"));
       }
     }
   }
@@ -240,6 +240,9 @@ public final class Simulation {
     scheduler.incrementCounter("call." + kind + "." + Objects.toString(operation.error(), "OK"));
     if (operation.call() instanceof Read read) {
       read.rows().forEach(row -> scheduler.incrementCounter("row." + row.status()));
+    }
+    if (lastingCut != null) {
+      lastingCut.checkOperation(operation);
     }
     if (operation.error() == ErrorCode.INTERNAL) {
       reportFailure(new IllegalStateException("a call failed with INTERNAL: " + operation));

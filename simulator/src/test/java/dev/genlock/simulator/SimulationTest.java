@@ -61,6 +61,7 @@ class SimulationTest {
             "consensus.append_by_deposed_leader",
             "consensus.snapshot_installed",
             "fault.pause_inside_call",
+            "lasting_cut.checked_call",
             "call.Rollback.OK",
             "call.Rollback.GENERATION_NOT_MAINTAINED",
             "call.Read.MANIFEST_NOT_ADMITTED",

@@ -24,7 +24,6 @@ public final class Scenario {
   private final ScenarioSettings settings;
   private final List<Member> members = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private volatile boolean awaitingPurge;
   private volatile boolean stopped;
 
   private record Member(Caller caller, Actor actor, CompletableFuture<Void> run) {}
@@ -97,11 +96,6 @@ public final class Scenario {
     stopped = true;
   }
 
-  /** Returns whether {@link #finish} waits for a purge, which may take longer than any call. */
-  public boolean isAwaitingPurge() {
-    return awaitingPurge;
-  }
-
   /** Completes after {@link #finish}, or as soon as an actor fails. */
   public CompletableFuture<Void> getCompletion() {
     return completion;
@@ -136,10 +130,8 @@ public final class Scenario {
   }
 
   private CompletableFuture<Void> awaitPurges() {
-    awaitingPurge = true;
     return awaitAll(
-            members.stream().map(member -> member.caller.runOnLoop(member.actor::awaitPurge)))
-        .thenRun(() -> awaitingPurge = false);
+        members.stream().map(member -> member.caller.runOnLoop(member.actor::awaitPurge)));
   }
 
   private CompletableFuture<Void> runFinalCalls(Predicate<Actor> isSelected) {

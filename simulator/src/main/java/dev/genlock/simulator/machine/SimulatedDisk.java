@@ -25,6 +25,8 @@ import org.pcollections.TreePMap;
  * snapshots are frequent.
  */
 public final class SimulatedDisk {
+  private static final long CHECKPOINT_SYNC_BYTES = 1 << 20;
+
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final String diskId;
@@ -34,6 +36,7 @@ public final class SimulatedDisk {
   private @Nullable String clusterId;
   private long stalledUntilNanos;
   private long extraSyncNanos;
+  private boolean syncsEachChunk = true;
   private @Nullable WriteFault writeFault;
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -100,6 +103,14 @@ public final class SimulatedDisk {
 
   private ShardState getShard(int shardId) {
     return shards.getOrDefault(shardId, ShardState.EMPTY);
+  }
+
+  /**
+   * Makes checkpoints sync as rarely as real ones. Until then each of their tiny chunks takes a
+   * sync, which lets faults and writes overlap them, but can limit the disk to 15 KB/s.
+   */
+  public void stopSyncingEachChunk() {
+    syncsEachChunk = false;
   }
 
   private long drawDelayNanos() {
@@ -321,6 +332,7 @@ public final class SimulatedDisk {
     private final class Writer implements CheckpointWriter {
       private final int shardId;
       private final Checkpoint checkpoint;
+      private long unsyncedBytes;
 
       Writer(int shardId, Checkpoint checkpoint) {
         this.shardId = shardId;
@@ -331,7 +343,10 @@ public final class SimulatedDisk {
       public void write(byte[] chunk, Runnable onWritten) {
         if (beginWrite(WriteFault.Kind.CHECKPOINT_CHUNK)) {
           checkpoint.chunks.add(chunk);
-          scheduler.schedule(drawDelayNanos(), () -> runCallback(onWritten));
+          unsyncedBytes += chunk.length;
+          boolean syncs = syncsEachChunk || unsyncedBytes >= CHECKPOINT_SYNC_BYTES;
+          unsyncedBytes = syncs ? 0 : unsyncedBytes;
+          scheduler.schedule(syncs ? drawDelayNanos() : 0, () -> runCallback(onWritten));
         }
       }
 

@@ -123,9 +123,13 @@ public final class SimulatedNetwork {
     scheduler.schedule(durationNanos, () -> cuts.remove(cut));
   }
 
-  /** Drops the packets of every connection to one port for good. Its host can still connect. */
+  /** Drops the packets of every connection to one port. Its host can still connect. */
   public void blockPort(Address address) {
     blockedAddresses.add(address);
+  }
+
+  public void unblockPort(Address address) {
+    blockedAddresses.remove(address);
   }
 
   /** Adds latency to what {@code from} sends to {@code to}. */
