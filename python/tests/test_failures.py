@@ -27,6 +27,7 @@ class ScriptedGateway(grpc.GenericRpcHandler):
         self.description = messages.DescribeReaderResponse()
         self.read_count = 0
         self.now = 0.0
+        self.is_client_suspended = False
         self.server = grpc.server(ThreadPoolExecutor(1), [self])
         self.url = f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
 
@@ -46,9 +47,11 @@ class ScriptedGateway(grpc.GenericRpcHandler):
 @pytest.fixture
 def gateway(monkeypatch):
     gateway = ScriptedGateway()
-    monkeypatch.setattr(
-        "genlock._async_client.time", SimpleNamespace(monotonic=lambda: gateway.now)
+    clocks = SimpleNamespace(
+        monotonic=lambda: 0 if gateway.is_client_suspended else gateway.now,
+        time=lambda: gateway.now if gateway.is_client_suspended else 0,
     )
+    monkeypatch.setattr("genlock._async_client.time", clocks)
     gateway.server.start()
     yield gateway
     gateway.server.stop(None)
@@ -70,6 +73,15 @@ def read_async(url):
 
 @pytest.mark.parametrize("read", [read_blocking, read_async])
 def test_response_that_outlives_its_lease_is_read_again(gateway, read):
+    gateway.delays = [1.001, 0.999]
+
+    assert read(gateway.url).epoch == 2
+
+
+@pytest.mark.xfail(reason="suspended-machine-keeps-lease", strict=True)
+@pytest.mark.parametrize("read", [read_blocking, read_async])
+def test_lease_ends_while_the_monotonic_clock_is_suspended(gateway, read):
+    gateway.is_client_suspended = True
     gateway.delays = [1.001, 0.999]
 
     assert read(gateway.url).epoch == 2

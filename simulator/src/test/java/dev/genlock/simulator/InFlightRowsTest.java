@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
@@ -12,6 +13,7 @@ import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.scenario.Scenario;
 import dev.genlock.harness.scenario.ScenarioSchema;
 import dev.genlock.harness.scenario.ScenarioSettings;
+import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
 import dev.genlock.registry.placement.TargetChange;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.LogEntry;
@@ -24,9 +26,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One voter of a shard with a cache fails while the only key is written and read continuously. The
@@ -67,13 +72,105 @@ class InFlightRowsTest {
     "PAUSE, false, 3"
   })
   void everyReadIsAnsweredPromptly(Failure failure, boolean failsPrimary, int voterCount) {
+    long witnessedReadCount =
+        assertPromptReads(
+            failure,
+            voterCount + 1,
+            voterCount,
+            1,
+            cluster -> {
+              addCaches(cluster);
+              Roster roster = getHotRoster(cluster.getImage());
+              assertThat(roster.readers()).hasSize(roster.voters().size() + 1);
+              return roster.durable().stream()
+                  .filter(id -> id.equals(roster.primary()) == failsPrimary)
+                  .limit(1)
+                  .toList();
+            });
+    assertThat(witnessedReadCount > 0).isEqualTo(failsPrimary);
+  }
+
+  /**
+   * All three voters move within their zones, and only the joiner in the primary's has finished.
+   */
+  @Test
+  @ExpectedToFail("zone-loss-during-move-fails-reads")
+  void zoneIsLostDuringAMove() {
+    assertPromptReads(
+        Failure.KILL,
+        6,
+        3,
+        3,
+        cluster -> {
+          ClusterImage image = cluster.getImage();
+          Roster roster = getHotRoster(image);
+          List<String> zoneIds = listZoneMembers(image, roster.primary());
+          List<String> joinerIds = new ArrayList<>(image.nodes().keySet());
+          joinerIds.removeAll(roster.durable());
+          SimulatedHost primary = findHost(cluster, roster.primary());
+          cluster.storeServers.stream()
+              .filter(store -> joinerIds.contains(store.getHost().getName()))
+              .filter(store -> !zoneIds.contains(store.getHost().getName()))
+              .forEach(store -> cluster.network.cut(primary, store.getHost(), FAULT_NANOS, true));
+          setTarget(cluster, new Roster.Target(joinerIds.getFirst(), joinerIds, List.of()));
+          assertThat(getHotRoster(cluster.getImage()).durable())
+              .filteredOn(joinerIds::contains)
+              .hasSize(1);
+          return zoneIds;
+        });
+  }
+
+  /** The primary, store-4, shares its zone with the first of the other voters. */
+  @Test
+  @ExpectedToFail("zone-loss-during-move-fails-reads")
+  void zoneIsLostWithFiveVoters() {
+    assertPromptReads(
+        Failure.KILL,
+        5,
+        5,
+        5,
+        cluster -> {
+          Roster roster = getHotRoster(cluster.getImage());
+          ProposeRoster handover =
+              new ProposeRoster(
+                  roster.shardId(),
+                  roster.version(),
+                  "store-4",
+                  roster.voters(),
+                  roster.durable(),
+                  roster.readers());
+          applyCommand(cluster, new Command.ChangeRosters(List.of(handover)));
+          assertThat(getHotRoster(cluster.getImage()).primary()).isEqualTo("store-4");
+          return listZoneMembers(cluster.getImage(), "store-4");
+        });
+  }
+
+  private static List<String> listZoneMembers(ClusterImage image, String nodeId) {
+    return image.nodes().values().stream()
+        .filter(node -> node.zone().equals(image.nodes().get(nodeId).zone()))
+        .map(NodeInfo::id)
+        .toList();
+  }
+
+  /**
+   * Returns the number of reads that witnesses released.
+   *
+   * @param frameStep the frames between the failures of two consecutive runs
+   * @param prepareFault changes the roster, and returns the ids of the nodes that must fail
+   */
+  private long assertPromptReads(
+      Failure failure,
+      int storeCount,
+      int voterCount,
+      int frameStep,
+      Function<SimulatedCluster, List<String>> prepareFault) {
     long witnessedReadCount = 0;
-    for (int frameCount = 1; frameCount <= FRAMES_PER_PEER * voterCount; frameCount++) {
+    for (int frameCount = 1; frameCount <= FRAMES_PER_PEER * voterCount; frameCount += frameStep) {
       Scheduler scheduler = new Scheduler(1, line -> traceListener.accept(line));
       ClusterShape shape =
           new ClusterShape(
               3,
-              voterCount + 1,
+              storeCount,
               voterCount,
               1,
               300_000,
@@ -84,7 +181,7 @@ class InFlightRowsTest {
               Duration.ofSeconds(30),
               Duration.ofSeconds(1));
       try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape)) {
-        List<Operation> reads = collectReadsDuringFault(cluster, failure, failsPrimary, frameCount);
+        List<Operation> reads = collectReadsDuringFault(cluster, failure, prepareFault, frameCount);
         assertThat(reads).hasSizeGreaterThan(500);
         assertThat(reads.stream().filter(read -> isDelayed(read, failure)).limit(3))
             .as("the first delayed reads with a failure after frame %d", frameCount)
@@ -92,7 +189,7 @@ class InFlightRowsTest {
       }
       witnessedReadCount += scheduler.getCounters().getOrDefault("store.witnessed.reads", 0L);
     }
-    assertThat(witnessedReadCount > 0).isEqualTo(failsPrimary);
+    return witnessedReadCount;
   }
 
   private static boolean isDelayed(Operation read, Failure failure) {
@@ -101,7 +198,10 @@ class InFlightRowsTest {
   }
 
   private List<Operation> collectReadsDuringFault(
-      SimulatedCluster cluster, Failure failure, boolean failsPrimary, int frameCount) {
+      SimulatedCluster cluster,
+      Failure failure,
+      Function<SimulatedCluster, List<String>> prepareFault,
+      int frameCount) {
     Scheduler scheduler = cluster.scheduler;
     cluster.network.setFrameFormatter(FrameFormatter::formatFrame);
     List<Operation> operations = new ArrayList<>();
@@ -116,20 +216,14 @@ class InFlightRowsTest {
     scenario.startReader(cluster.startCaller("reader-2", operations::add));
     scenario.startWriter(cluster.startCaller("writer", operations::add));
     scheduler.runUntil(scheduler.getNowNanos() + TimeUnit.SECONDS.toNanos(1));
-    addCaches(cluster);
-    scheduler.runUntil(scheduler.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(300));
-
-    Roster roster = getHotRoster(cluster.getImage());
-    String nodeId =
-        roster.durable().stream()
-            .filter(id -> id.equals(roster.primary()) == failsPrimary)
-            .findFirst()
-            .orElseThrow();
+    List<String> nodeIds = prepareFault.apply(cluster);
     int firstIndex = operations.size();
-    assertThat(roster.readers()).hasSize(roster.voters().size() + 1);
-    runAtFrame(roster.shardId(), frameCount, () -> injectFailure(cluster, nodeId, failure));
+    runAtFrame(
+        getHotRoster(cluster.getImage()).shardId(),
+        frameCount,
+        () -> nodeIds.forEach(nodeId -> injectFailure(cluster, nodeId, failure)));
     scheduler.runUntil(scheduler.getNowNanos() + FAULT_NANOS);
-    assertThat(cluster.getImage().isLive(nodeId)).isFalse();
+    assertThat(nodeIds).isNotEmpty().noneMatch(cluster.getImage()::isLive);
     long faultEndNanos = scheduler.takeTimestampNanos();
 
     scenario.stopRandomCalls();
@@ -172,21 +266,26 @@ class InFlightRowsTest {
     Roster.Target target = roster.target();
     List<String> cacheIds = new ArrayList<>(cluster.getImage().nodes().keySet());
     cacheIds.removeAll(target.voters());
-    TargetChange change =
-        new TargetChange(
-            roster.shardId(),
-            target,
-            new Roster.Target(target.primary(), target.voters(), cacheIds));
-    cluster.consensus.submit(
-        new LogEntry(0, 0, 0, new Command.SetTargets(List.of(change), List.of())).encode());
+    setTarget(cluster, target.withCaches(cacheIds));
+  }
+
+  private void setTarget(SimulatedCluster cluster, Roster.Target target) {
+    Roster roster = getHotRoster(cluster.getImage());
+    TargetChange change = new TargetChange(roster.shardId(), roster.target(), target);
+    applyCommand(cluster, new Command.SetTargets(List.of(change), List.of()));
+  }
+
+  private static void applyCommand(SimulatedCluster cluster, Command command) {
+    cluster.consensus.submit(new LogEntry(0, 0, 0, command).encode());
+    cluster.scheduler.runUntil(
+        cluster.scheduler.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(300));
   }
 
   private static void injectFailure(SimulatedCluster cluster, String nodeId, Failure failure) {
     List<SimulatedHost> hosts =
         new ArrayList<>(failure == Failure.ISOLATION ? List.of() : cluster.clientHosts);
     cluster.listServers().forEach(server -> hosts.add(server.getHost()));
-    SimulatedHost failed =
-        hosts.stream().filter(host -> host.getName().equals(nodeId)).findFirst().orElseThrow();
+    SimulatedHost failed = findHost(cluster, nodeId);
     switch (failure) {
       case KILL -> cluster.scheduler.schedule(0, () -> failed.stopProcess(false));
       case PAUSE -> failed.findProcess().pause(FAULT_NANOS);
@@ -197,6 +296,14 @@ class InFlightRowsTest {
         }
       }
     }
+  }
+
+  private static SimulatedHost findHost(SimulatedCluster cluster, String nodeId) {
+    return cluster.storeServers.stream()
+        .map(Server::getHost)
+        .filter(host -> host.getName().equals(nodeId))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void runUntilDone(Scheduler scheduler, CompletableFuture<Void> phase) {

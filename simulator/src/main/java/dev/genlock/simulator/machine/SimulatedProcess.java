@@ -7,7 +7,7 @@ import java.util.List;
 public final class SimulatedProcess {
   final SimulatedHost host;
   private final long startNanos;
-  private final long originNanos;
+  private long originNanos;
   private final double clockRate;
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final List<Runnable> stopActions = new ArrayList<>();
@@ -39,6 +39,12 @@ public final class SimulatedProcess {
   public void pause(long durationNanos) {
     pausedUntilNanos = Math.max(pausedUntilNanos, host.scheduler.getNowNanos() + durationNanos);
     loops.forEach(loop -> loop.pause(durationNanos));
+  }
+
+  /** Stops every loop and the monotonic clock, as the suspension of a machine does. */
+  public void suspend(long durationNanos) {
+    pause(durationNanos);
+    originNanos -= (long) (durationNanos * clockRate);
   }
 
   boolean isPaused() {

@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * At time 0 a reader receives entry 2 of term 1 from the primary "a". Its witnesses are "b" and
@@ -178,6 +179,34 @@ class EntryVisibilityTest {
     assertThat(isPending()).isFalse();
     fixture.advanceTo(296 * MILLI_NANOS);
     assertThat(isPending()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("suspended-machine-keeps-lease")
+  void suspensionCountsTowardsTheScheduledTime() {
+    fixture.suspendedNanos = 1000 * MILLI_NANOS;
+    deliverWithClockSample(new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, true));
+    assertThat(isPending()).isFalse();
+
+    fixture.suspendedNanos += 200 * MILLI_NANOS;
+
+    assertThat(isPending()).isTrue();
+    assertThat(fixture.startRead()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("suspended-machine-keeps-lease")
+  void suspensionCountsTowardsTheEndOfAPromise() {
+    fixture.suspendedNanos = 1000 * MILLI_NANOS;
+    fixture.advanceTo(200 * MILLI_NANOS);
+    startLateRead();
+    deliverPromises(getLastQuery());
+    assertThat(isPending()).isFalse();
+
+    fixture.suspendedNanos += 200 * MILLI_NANOS;
+
+    assertThat(isPending()).isTrue();
+    assertThat(fixture.startRead()).isEmpty();
   }
 
   @Test

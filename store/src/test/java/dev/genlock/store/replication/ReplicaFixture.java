@@ -58,6 +58,7 @@ final class ReplicaFixture implements AutoCloseable {
   private final List<ScheduledTask> timers = new ArrayList<>();
   private final List<SentMessage> sentMessages = new ArrayList<>();
 
+  long suspendedNanos;
   private long nowNanos;
 
   private record ScheduledTask(long dueNanos, Runnable task) {}
@@ -223,6 +224,8 @@ final class ReplicaFixture implements AutoCloseable {
                 timers.add(timer);
                 yield (EventLoop.Timer) () -> timers.remove(timer);
               }
+              case "getSuspendedNanos" -> suspendedNanos;
+              case "getLeaseNanoTime" -> nowNanos + suspendedNanos;
               default -> nowNanos;
             });
   }
