@@ -78,7 +78,6 @@ def test_response_that_outlives_its_lease_is_read_again(gateway, read):
     assert read(gateway.url).epoch == 2
 
 
-@pytest.mark.xfail(reason="suspended-machine-keeps-lease", strict=True)
 @pytest.mark.parametrize("read", [read_blocking, read_async])
 def test_lease_ends_while_the_monotonic_clock_is_suspended(gateway, read):
     gateway.is_client_suspended = True

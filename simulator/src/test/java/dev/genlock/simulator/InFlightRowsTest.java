@@ -31,7 +31,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One voter of a shard with a cache fails while the only key is written and read continuously. The
@@ -94,7 +93,6 @@ class InFlightRowsTest {
    * All three voters move within their zones, and only the joiner in the primary's has finished.
    */
   @Test
-  @ExpectedToFail("zone-loss-during-move-fails-reads")
   void zoneIsLostDuringAMove() {
     assertPromptReads(
         Failure.KILL,
@@ -107,11 +105,14 @@ class InFlightRowsTest {
           List<String> zoneIds = listZoneMembers(image, roster.primary());
           List<String> joinerIds = new ArrayList<>(image.nodes().keySet());
           joinerIds.removeAll(roster.durable());
-          SimulatedHost primary = findHost(cluster, roster.primary());
-          cluster.storeServers.stream()
-              .filter(store -> joinerIds.contains(store.getHost().getName()))
-              .filter(store -> !zoneIds.contains(store.getHost().getName()))
-              .forEach(store -> cluster.network.cut(primary, store.getHost(), FAULT_NANOS, true));
+          for (String joinerId : joinerIds) {
+            if (!zoneIds.contains(joinerId)) {
+              zoneIds.forEach(
+                  id ->
+                      cluster.network.cut(
+                          findHost(cluster, id), findHost(cluster, joinerId), FAULT_NANOS, true));
+            }
+          }
           setTarget(cluster, new Roster.Target(joinerIds.getFirst(), joinerIds, List.of()));
           assertThat(getHotRoster(cluster.getImage()).durable())
               .filteredOn(joinerIds::contains)
@@ -122,7 +123,6 @@ class InFlightRowsTest {
 
   /** The primary, store-4, shares its zone with the first of the other voters. */
   @Test
-  @ExpectedToFail("zone-loss-during-move-fails-reads")
   void zoneIsLostWithFiveVoters() {
     assertPromptReads(
         Failure.KILL,
@@ -142,6 +142,21 @@ class InFlightRowsTest {
           applyCommand(cluster, new Command.ChangeRosters(List.of(handover)));
           assertThat(getHotRoster(cluster.getImage()).primary()).isEqualTo("store-4");
           return listZoneMembers(cluster.getImage(), "store-4");
+        });
+  }
+
+  @Test
+  void successorOfThePrimaryIsNoWitness() {
+    assertPromptReads(
+        Failure.KILL,
+        5,
+        5,
+        10,
+        cluster -> {
+          Roster roster = getHotRoster(cluster.getImage());
+          assertThat(roster.primary()).isNotEqualTo("store-5");
+          setTarget(cluster, new Roster.Target("store-5", roster.durable(), List.of()));
+          return List.of(roster.primary());
         });
   }
 

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The monotonic clock of a suspended machine stands still, and its wall clock does not. */
 class MachineSuspensionTest extends SourceClusterFixture {
@@ -29,7 +28,6 @@ class MachineSuspensionTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("suspended-machine-keeps-lease")
   void resumedStoreDoesNotServeAnOverwrittenRow() {
     SimulatedHost store = getStore(1).getHost();
     cutLink(readerHost, getStore(2).getHost());
@@ -45,7 +43,6 @@ class MachineSuspensionTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("suspended-machine-keeps-lease")
   void resumedClientDiscardsAReplyFromBeforeItsSuspension() {
     cluster.storeServers.forEach(
         store -> cluster.network.cut(store.getHost(), readerHost, 20_000_000, true));

@@ -10,6 +10,7 @@ import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.state.LogEntry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -249,9 +250,15 @@ final class CommitTracker {
     return entry;
   }
 
-  /** Returns no witnesses until every durable member has reported its replica id. */
+  /**
+   * Returns no witnesses until every durable member has reported its replica id. The primary and
+   * the witnesses are in different zones where possible, so that a zone's loss is a single failure.
+   */
   private List<CommitWitness> chooseWitnesses() {
-    List<CommitWitness> chosen = new ArrayList<>(MAX_WITNESS_COUNT);
+    List<CommitWitness> candidates = new ArrayList<>();
+    Set<String> zones = new HashSet<>();
+    zones.add(context.getZone(self.nodeId()));
+    int preferredCount = 0;
     for (String nodeId : proposer.getRoster().durable()) {
       if (nodeId.equals(self.nodeId())) {
         continue;
@@ -260,11 +267,10 @@ final class CommitTracker {
       if (stream == null || stream.getReplicaId() == 0) {
         return List.of();
       }
-      if (chosen.size() < MAX_WITNESS_COUNT) {
-        chosen.add(new CommitWitness(nodeId, stream.getReplicaId()));
-      }
+      int index = zones.add(context.getZone(nodeId)) ? preferredCount++ : candidates.size();
+      candidates.add(index, new CommitWitness(nodeId, stream.getReplicaId()));
     }
-    return chosen;
+    return List.copyOf(candidates.subList(0, Math.min(MAX_WITNESS_COUNT, candidates.size())));
   }
 
   private void sendDecision() {

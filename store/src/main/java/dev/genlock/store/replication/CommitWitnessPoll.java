@@ -6,7 +6,10 @@ import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>In term T, one of the entry's witnesses records its decision first, so all must answer. The
  *       next entry of T cannot commit before this replica holds it, which ends the proof.
  *   <li>In term T + 1, the primary commits first. Once this replica has entered that term, its
- *       primary must be one of the witnesses. Its own witnessed entries follow its first commit,
- *       which ends the proof.
+ *       primary must be one of the witnesses, to which it adds itself. Its own witnessed entries
+ *       follow its first commit, which ends the proof.
  *   <li>A term that this replica has not entered cannot commit.
  * </ul>
  *
@@ -31,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class CommitWitnessPoll {
   /** A promise can delay the commit, so it is asked only for a share of an existing delay. */
   private static final long MIN_LOG_AGE_FOR_PROMISE_NANOS = 60_000_000;
+
+  private static final Comparator<WitnessList> LIST_ORDER =
+      Comparator.comparingLong(WitnessList::term)
+          .thenComparingLong(WitnessList::index)
+          .thenComparingInt(list -> list.members().size());
 
   private final ShardLog log;
   private final ReplicaContext context;
@@ -86,15 +94,27 @@ final class CommitWitnessPoll {
 
   /** Keeps {@code list} if it is the newest, and returns whether it is. */
   boolean updateWitnesses(WitnessList list) {
-    boolean isNewer =
-        witnesses == null
-            || list.term() > witnesses.term()
-            || (list.term() == witnesses.term() && list.index() > witnesses.index());
+    boolean isNewer = witnesses == null || LIST_ORDER.compare(list, witnesses) > 0;
     if (isNewer) {
       witnesses = list;
       answersByReplicaId.clear();
     }
     return isNewer;
+  }
+
+  /**
+   * Adds the primary of {@code term} to the previous term's list, which only makes a proof
+   * stricter.
+   */
+  void addNextPrimary(long term, CommitWitness primary) {
+    if (witnesses != null
+        && witnesses.term() == term - 1
+        && !witnesses.members().contains(primary)) {
+      List<CommitWitness> members = new ArrayList<>(witnesses.members());
+      members.add(primary);
+      updateWitnesses(
+          new WitnessList(witnesses.shardId(), witnesses.term(), witnesses.index(), members));
+    }
   }
 
   /** The log must have been committed up to the commit index in {@code reply}. */

@@ -4,6 +4,7 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.state.LogEntry;
@@ -72,6 +73,11 @@ public final class Primary implements ReplicaRole {
 
   void start() {
     context.metrics.primaryTerms.increment();
+    replica
+        .getWitnessPoll()
+        .addNextPrimary(
+            replica.getTerm(),
+            new CommitWitness(context.session.getSelf().nodeId(), replica.getReplicaId()));
     commitTracker.appendEmptyEntry();
     updateRoster(proposer.getRoster());
   }

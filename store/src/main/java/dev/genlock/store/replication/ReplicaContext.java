@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.archive.ArchiveStore;
@@ -96,5 +97,11 @@ public final class ReplicaContext {
 
   boolean mayStartFetch() {
     return fetchCount < MAX_CONCURRENT_FETCHES;
+  }
+
+  /** Returns the empty string for a node that the image lacks. */
+  String getZone(String nodeId) {
+    NodeInfo node = session.getImage().nodes().get(nodeId);
+    return node == null ? "" : node.zone();
   }
 }

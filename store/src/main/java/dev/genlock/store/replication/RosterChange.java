@@ -3,12 +3,14 @@ package dev.genlock.store.replication;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the next step from a roster towards its target. */
@@ -16,6 +18,7 @@ final class RosterChange {
   private final Roster roster;
   private final Roster.Target target;
   private final Predicate<String> isLive;
+  private final UnaryOperator<String> getZone;
   private final TreeMap<String, Roster.Voter> voters = new TreeMap<>();
   private final TreeMap<String, Roster.Reader> readers = new TreeMap<>();
   private final TreeSet<String> durable;
@@ -23,9 +26,10 @@ final class RosterChange {
   /** A process that holds the whole log and that commits already wait for. */
   record Joiner(Roster.Reader process, String diskId, ReplicaKind kind) {}
 
-  private RosterChange(Roster roster, Predicate<String> isLive) {
+  private RosterChange(Roster roster, Predicate<String> isLive, UnaryOperator<String> getZone) {
     this.roster = roster;
     this.isLive = isLive;
+    this.getZone = getZone;
     target = roster.target();
     durable = new TreeSet<>(roster.durable());
     roster.voters().forEach(voter -> voters.put(voter.nodeId(), voter));
@@ -38,8 +42,12 @@ final class RosterChange {
    * @param mayHandOver whether the target's primary may take over from one that could stay
    */
   static @Nullable ProposeRoster propose(
-      Roster roster, Predicate<String> isLive, List<Joiner> joiners, boolean mayHandOver) {
-    RosterChange change = new RosterChange(roster, isLive);
+      Roster roster,
+      Predicate<String> isLive,
+      UnaryOperator<String> getZone,
+      List<Joiner> joiners,
+      boolean mayHandOver) {
+    RosterChange change = new RosterChange(roster, isLive, getZone);
     joiners.forEach(change::addJoiner);
     change.removeSurplusMembers();
     return change.toProposal(mayHandOver && joiners.isEmpty());
@@ -58,16 +66,17 @@ final class RosterChange {
   }
 
   private void removeSurplusMembers() {
-    // Voters without the data go first, and the primary goes last.
-    List<String> surplus =
-        voters.keySet().stream()
-            .filter(nodeId -> !target.voters().contains(nodeId))
-            .sorted(
-                Comparator.<String, Boolean>comparing(this::isLiveReader)
-                    .thenComparing(roster.primary()::equals))
-            .limit(Math.max(0, voters.size() - target.voters().size()))
-            .toList();
-    for (String nodeId : surplus) {
+    // Voters without the data go first, then those that share a zone, so that a move never puts a
+    // majority into one zone. Among equals the primary goes last.
+    while (voters.size() > target.voters().size()) {
+      String nodeId =
+          voters.keySet().stream()
+              .filter(id -> !target.voters().contains(id))
+              .min(
+                  Comparator.<String, Boolean>comparing(this::isLiveReader)
+                      .thenComparingLong(id -> -countVotersInZone(getZone.apply(id)))
+                      .thenComparing(roster.primary()::equals))
+              .orElseThrow();
       voters.remove(nodeId);
       durable.remove(nodeId);
     }
@@ -85,7 +94,8 @@ final class RosterChange {
     if ((mayHandOver || mustHandOver) && candidates.contains(target.primary())) {
       primary = target.primary();
     } else if (mustHandOver) {
-      primary = candidates.getFirst();
+      primary =
+          Collections.min(candidates, Comparator.comparing(id -> !target.voters().contains(id)));
     }
     boolean unchanged =
         primary.equals(roster.primary())
@@ -101,6 +111,10 @@ final class RosterChange {
             List.copyOf(voters.values()),
             List.copyOf(durable),
             List.copyOf(readers.values()));
+  }
+
+  private long countVotersInZone(String zone) {
+    return voters.keySet().stream().map(getZone).filter(zone::equals).count();
   }
 
   private boolean isLiveReader(String nodeId) {

@@ -66,6 +66,11 @@ final class RosterProposer {
         || !roster.readers().contains(self)) {
       return;
     }
+    // A handover before the term's first commit would end the witnesses' proof for rows in flight.
+    // That commit waits for the departing readers anyway.
+    if (decidedIndex == 0 && !roster.departing().isEmpty()) {
+      return;
+    }
     List<RosterChange.Joiner> readyJoiners =
         joinTracker.listReadyJoiners(roster.version(), decidedIndex);
     if (isRosterSettled && readyJoiners.isEmpty()) {
@@ -76,7 +81,8 @@ final class RosterProposer {
       return;
     }
     boolean mayHandOver = rosterAgeTicks >= HANDOVER_DELAY_TICKS;
-    proposal = RosterChange.propose(roster, image::isLive, readyJoiners, mayHandOver);
+    proposal =
+        RosterChange.propose(roster, image::isLive, context::getZone, readyJoiners, mayHandOver);
     isRosterSettled = proposal == null && mayHandOver && readyJoiners.isEmpty();
     if (proposal != null) {
       context.metrics.rosterProposals.increment();

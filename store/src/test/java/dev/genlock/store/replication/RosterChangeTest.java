@@ -30,6 +30,22 @@ class RosterChangeTest {
   }
 
   @Test
+  void joinerReplacesTheVoterOfItsOwnZone() {
+    for (String replacedId : split("abc")) {
+      ProposeRoster swap =
+          RosterChange.propose(
+              createRoster("abc", "abc", "def", ""),
+              _ -> true,
+              id -> id.equals("e") ? replacedId : id,
+              List.of(createJoiner("e", true)),
+              true);
+
+      assertThat(swap.durable()).hasSize(3).contains("e").doesNotContain(replacedId);
+      assertThat(swap.primary()).isEqualTo(replacedId.equals("a") ? "e" : "a");
+    }
+  }
+
+  @Test
   void replicaWithoutDiskNeverBecomesAVoter() {
     Roster roster = createRoster("abc", "abc", "abd", "");
     assertThat(propose(roster, List.of(createJoiner("d", false)), true)).isNull();
@@ -57,18 +73,18 @@ class RosterChangeTest {
     List<RosterChange.Joiner> joiners = List.of(createJoiner("d", true));
     ProposeRoster swap =
         RosterChange.propose(
-            createRoster("abc", "abc", "ade", ""), id -> !id.equals("c"), joiners, true);
+            createRoster("abc", "abc", "ade", ""), id -> !id.equals("c"), id -> id, joiners, true);
     assertThat(swap.durable()).containsExactly("a", "b", "d");
 
     ProposeRoster handover =
         RosterChange.propose(
-            createRoster("abc", "abc", "bcd", ""), id -> !id.equals("b"), joiners, true);
+            createRoster("abc", "abc", "bcd", ""), id -> !id.equals("b"), id -> id, joiners, true);
     assertThat(handover.primary()).isEqualTo("c");
   }
 
   private static ProposeRoster propose(
       Roster roster, List<RosterChange.Joiner> joiners, boolean mayHandOver) {
-    return RosterChange.propose(roster, _ -> true, joiners, mayHandOver);
+    return RosterChange.propose(roster, _ -> true, id -> id, joiners, mayHandOver);
   }
 
   private static RosterChange.Joiner createJoiner(String nodeId, boolean hasDisk) {
