@@ -29,7 +29,7 @@ MUTATIONS = [
     ),
     Mutation(
         "reader-lease-check",
-        [("Lease", "&& readerDeadlineNanos - nowNanos > 0", "")],
+        [("Lease", "&& readerDeadlineNanos - leaseNowNanos > 0", "")],
     ),
     Mutation(
         "reader-fence-wait",

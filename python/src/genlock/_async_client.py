@@ -63,6 +63,7 @@ class AsyncFeatureReader:
         index = entities.index if isinstance(entities, pd.DataFrame) else None
         may_use_http = self._serves_http_reads
         while (send_time := time.monotonic()) < deadline:
+            send_wall_time = time.time()
             if may_use_http:
                 response = await self._connection.try_http_read(request, deadline - send_time)
                 if response is None:
@@ -72,7 +73,9 @@ class AsyncFeatureReader:
                 response = await self._connection.call("GetVectors", request, deadline - send_time)
             batch = FeatureBatch(self._layout, response, request.vector_count, index)
             # After its lease, a response may be from a route that has been revoked.
-            if time.monotonic() - send_time < response.lease_micros / 1e6:
+            # Only the wall clock advances while the machine is suspended.
+            elapsed_seconds = max(time.monotonic() - send_time, time.time() - send_wall_time)
+            if elapsed_seconds < response.lease_micros / 1e6:
                 return batch
         raise GenlockError("TIMEOUT", f"no response arrived within its lease in {timeout} s")
 

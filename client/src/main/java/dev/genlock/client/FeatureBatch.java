@@ -8,6 +8,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.NumberDecoder;
 import dev.genlock.core.row.RowLayout;
+import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,16 @@ public final class FeatureBatch {
   private static final int PRESENT = FeatureStatus.PRESENT.ordinal();
 
   final RoutePlan plan;
-  final long leaseEndNanos;
+  private final EventLoop loop;
+  private final long leaseEndNanos;
   private final int vectorCount;
   private final long epoch;
   private final KeyLookup[] lookupsByVector;
   private final int[] rowOffsets;
   private final byte[] rowStatuses;
 
-  FeatureBatch(ReadCall call, RoutePlan plan, byte[] rowStatuses) {
+  FeatureBatch(EventLoop loop, ReadCall call, RoutePlan plan, byte[] rowStatuses) {
+    this.loop = loop;
     this.plan = plan;
     this.leaseEndNanos = call.leaseEndNanos;
     this.vectorCount = call.vectorCount;
@@ -55,9 +58,12 @@ public final class FeatureBatch {
     return epoch;
   }
 
-  /** Returns the monotonic time from which a relay must no longer hand this batch to a caller. */
+  /**
+   * Returns the monotonic time from which a relay must no longer hand this batch to a caller. A
+   * suspension of the machine makes it earlier.
+   */
   public long getLeaseEndNanos() {
-    return leaseEndNanos;
+    return leaseEndNanos - loop.getSuspendedNanos();
   }
 
   /** Returns the number, in this cluster, of the generation that the feature was read from. */

@@ -118,7 +118,7 @@ public final class FeatureReader implements AutoCloseable {
       FeatureBatch batch = context.await(() -> getVectorsAsync(keys, replyListener));
       // This thread may have been paused since the loop checked the lease.
       long nowNanos = context.loop.getNanoTime();
-      if (nowNanos - batch.leaseEndNanos < 0) {
+      if (nowNanos - batch.getLeaseEndNanos() < 0) {
         return batch;
       }
       if (nowNanos - deadlineNanos >= 0) {
@@ -252,7 +252,7 @@ public final class FeatureReader implements AutoCloseable {
     }
   }
 
-  private static final class CallbackReadCall extends ReadCall {
+  private final class CallbackReadCall extends ReadCall {
     private final ReadCallback callback;
 
     CallbackReadCall(RouteBinding binding, KeyTable keys, ReadCallback callback) {
@@ -262,7 +262,7 @@ public final class FeatureReader implements AutoCloseable {
 
     @Override
     protected void onSuccess(RoutePlan routePlan, byte[] rowStatuses) {
-      callback.onSuccess(new FeatureBatch(this, routePlan, rowStatuses));
+      callback.onSuccess(new FeatureBatch(context.loop, this, routePlan, rowStatuses));
     }
 
     @Override

@@ -72,7 +72,12 @@ public abstract class ReadCall {
   public long epoch;
 
   /** The earliest end of the leases of the round's replies. */
+
+  /** On the lease clock. */
   public long leaseEndNanos;
+
+  /** The lease clock minus the monotonic clock, at the start of the round. */
+  long suspendedNanos;
 
   /** Cluster time is at least the monotonic clock, in microseconds, plus this. */
   long clusterTimeOffsetMicros;
@@ -224,7 +229,7 @@ public abstract class ReadCall {
     plan = routePlan;
     missingLookupCount = lookups.length;
     epoch = Long.MAX_VALUE;
-    leaseEndNanos = nowNanos + Long.MAX_VALUE / 2;
+    leaseEndNanos = nowNanos + suspendedNanos + Long.MAX_VALUE / 2;
     clusterTimeOffsetMicros = Long.MIN_VALUE;
     maxRoundTripNanos = 0;
     routeRequestId = 0;

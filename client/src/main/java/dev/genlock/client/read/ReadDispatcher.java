@@ -131,6 +131,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
       completer.failAtDeadline(call);
       return;
     }
+    call.suspendedNanos = loop.getSuspendedNanos();
     RoutePlan plan = findPlan(call);
     if (plan == null) {
       return;
@@ -154,7 +155,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     if (state.epoch() < call.minimumEpoch && !route.fixed) {
       waitForRoute(call);
       return null;
-    } else if (route.isRevokedAt(call.startNanos)) {
+    } else if (route.isRevokedAt(call.startNanos + call.suspendedNanos)) {
       completer.fail(call, call.binding.getRefusalError());
       return null;
     }
@@ -241,8 +242,9 @@ public final class ReadDispatcher implements WaitingReads.Listener {
       return;
     }
     long leaseMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_LEASE_OFFSET);
-    long leaseEndNanos = attempt.sentNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
-    if (arrivalNanos - leaseEndNanos >= 0) {
+    long leaseEndNanos =
+        attempt.sentNanos + call.suspendedNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
+    if (arrivalNanos + call.suspendedNanos - leaseEndNanos >= 0) {
       retry(attempt, "the reply arrived after its lease had ended");
       return;
     }
@@ -312,7 +314,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
   private void finishRound(ReadCall call) {
     long wallMicros = loop.getWallTimeMicros();
     long nowNanos = loop.getNanoTime();
-    if (nowNanos - call.leaseEndNanos >= 0) {
+    if (nowNanos + loop.getSuspendedNanos() - call.leaseEndNanos >= 0) {
       restart(call, "a lease ended before all replies had arrived");
       return;
     }
@@ -324,7 +326,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     }
     RouteEntry route = call.binding.route;
     route.recordRead(call.epoch, call.leaseEndNanos);
-    if (route.isRevokedAt(call.startNanos)) {
+    if (route.isRevokedAt(call.startNanos + call.suspendedNanos)) {
       completer.fail(call, call.binding.getRefusalError());
       return;
     }

@@ -54,8 +54,8 @@ public final class RouteEntry {
 
   /**
    * Returns whether the manifest is revoked, and no later admission can have been acknowledged by
-   * {@code timeNanos}. The registry acknowledges none while a lease from before the revocation can
-   * last, and the last read proves that one did. See journal/revocation.md.
+   * {@code timeNanos} on the lease clock. The registry acknowledges none while a lease from before
+   * the revocation can last, and the last read proves that one did. See journal/revocation.md.
    */
   public boolean isRevokedAt(long timeNanos) {
     return readEpoch < state.epoch() && timeNanos - readLeaseEndNanos < 0 && isRevoked();

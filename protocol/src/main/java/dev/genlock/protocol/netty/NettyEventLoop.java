@@ -1,6 +1,7 @@
 package dev.genlock.protocol.netty;
 
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.SuspensionMeter;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -22,6 +23,8 @@ import java.util.random.RandomGenerator;
 final class NettyEventLoop implements EventLoop {
   private static final long TASK_BUDGET_NANOS = 1_000_000L;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final SuspensionMeter SUSPENSION_METER =
+      new SuspensionMeter(System::nanoTime, NettyEventLoop::readWallClockMicros);
 
   private final Executor executor;
   private final Thread.UncaughtExceptionHandler uncaughtExceptionHandler;
@@ -52,7 +55,16 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public long getSuspendedNanos() {
+    return SUSPENSION_METER.getSuspendedNanos();
+  }
+
+  @Override
   public long getWallTimeMicros() {
+    return readWallClockMicros();
+  }
+
+  private static long readWallClockMicros() {
     Instant now = Instant.now();
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
   }

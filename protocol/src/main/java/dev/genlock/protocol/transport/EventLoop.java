@@ -7,6 +7,21 @@ public interface EventLoop {
   /** Returns the monotonic time of this process. Only differences are meaningful. Thread-safe. */
   long getNanoTime();
 
+  /**
+   * Returns an upper bound of the time for which the monotonic clock has stood still. Thread-safe.
+   */
+  default long getSuspendedNanos() {
+    return 0;
+  }
+
+  /**
+   * Returns the time of the lease clock, which also advances while the machine is suspended. It may
+   * jump ahead, so it measures the end of a permission and never that of a wait. Thread-safe.
+   */
+  default long getLeaseNanoTime() {
+    return getNanoTime() + getSuspendedNanos();
+  }
+
   /** Returns the wall clock, which may be wrong or step. Thread-safe. */
   long getWallTimeMicros();
 

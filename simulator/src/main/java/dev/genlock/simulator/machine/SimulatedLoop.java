@@ -73,6 +73,11 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public long getSuspendedNanos() {
+    return process.getSuspendedNanos();
+  }
+
+  @Override
   public long getWallTimeMicros() {
     return process.host.getWallTimeMicros();
   }

@@ -1,5 +1,6 @@
 package dev.genlock.simulator.machine;
 
+import dev.genlock.protocol.transport.SuspensionMeter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +12,8 @@ public final class SimulatedProcess {
   private final double clockRate;
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final List<Runnable> stopActions = new ArrayList<>();
+  private final SuspensionMeter suspensionMeter;
+  private long trueSuspendedNanos;
   private boolean running = true;
   private long pausedUntilNanos;
 
@@ -19,6 +22,10 @@ public final class SimulatedProcess {
     this.startNanos = host.scheduler.getNowNanos();
     this.originNanos = originNanos;
     this.clockRate = clockRate;
+    // The two clocks of a real machine share their drift.
+    suspensionMeter =
+        new SuspensionMeter(
+            () -> host.scheduler.getNowNanos() - trueSuspendedNanos, host::getWallTimeMicros);
   }
 
   public SimulatedLoop createLoop() {
@@ -44,6 +51,7 @@ public final class SimulatedProcess {
   /** Stops every loop and the monotonic clock, as the suspension of a machine does. */
   public void suspend(long durationNanos) {
     pause(durationNanos);
+    trueSuspendedNanos += durationNanos;
     originNanos -= (long) (durationNanos * clockRate);
   }
 
@@ -62,6 +70,10 @@ public final class SimulatedProcess {
 
   long getNanoTime() {
     return originNanos + (long) ((host.scheduler.getNowNanos() - startNanos) * clockRate);
+  }
+
+  long getSuspendedNanos() {
+    return suspensionMeter.getSuspendedNanos();
   }
 
   long toTrueDuration(long localNanos) {

@@ -121,7 +121,11 @@ public final class CongestionController {
             nowNanos - sampleNanos,
             !currentLease
                 .get()
-                .mayRead(nowNanos + LeaseTimes.READER_LEASE_NANOS - LATE_GRANT_NANOS),
+                .mayRead(
+                    nowNanos
+                        + loop.getSuspendedNanos()
+                        + LeaseTimes.READER_LEASE_NANOS
+                        - LATE_GRANT_NANOS),
             replyBytesPerSecond,
             replicationBytesPerSecond,
             entryBudget.wasFilled()));

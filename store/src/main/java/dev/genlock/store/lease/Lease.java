@@ -3,8 +3,9 @@ package dev.genlock.store.lease;
 import dev.genlock.core.image.LeaseTimes;
 
 /**
- * The right to answer under {@code epoch} until {@code deadlineNanos} on this process's monotonic
- * clock, with an estimate of cluster time.
+ * The right to answer under {@code epoch} until {@code deadlineNanos} on this process's lease
+ * clock, with an estimate of cluster time. That advances on the monotonic clock, which a wrong wall
+ * clock cannot move.
  *
  * @param readerDeadlineNanos until when commits are certain to wait for this process, so that its
  *     tables are current
@@ -15,12 +16,12 @@ public record Lease(
     long readerDeadlineNanos,
     long anchorNanos,
     long anchorClusterTimeMicros) {
-  public boolean isValid(long nowNanos) {
-    return deadlineNanos - nowNanos > 0;
+  public boolean isValid(long leaseNowNanos) {
+    return deadlineNanos - leaseNowNanos > 0;
   }
 
-  public boolean mayRead(long nowNanos) {
-    return isValid(nowNanos) && readerDeadlineNanos - nowNanos > 0;
+  public boolean mayRead(long leaseNowNanos) {
+    return isValid(leaseNowNanos) && readerDeadlineNanos - leaseNowNanos > 0;
   }
 
   public long getClusterTimeMicros(long nowNanos) {
@@ -28,10 +29,16 @@ public record Lease(
   }
 
   /**
-   * Returns the lease after a grant for a request sent at {@code sentNanos}. The grant's epoch was
-   * current at some time after that, so the deadline also holds for any newer {@code newEpoch}.
+   * Returns the lease after a grant for a request sent at {@code sentNanos} on the lease clock. The
+   * grant's epoch was current at some time after that, so the deadline also holds for any newer
+   * {@code newEpoch}.
    */
-  Lease renew(long newEpoch, long sentNanos, long nowNanos, long grantedClusterTimeMicros) {
+  Lease renew(
+      long newEpoch,
+      long sentNanos,
+      long nowNanos,
+      long suspendedNanos,
+      long grantedClusterTimeMicros) {
 
     // The registry read its clock between the request and the grant. A slow grant bounds cluster
     // time only loosely, so the earlier estimate is kept if it lies within those bounds.
@@ -41,7 +48,7 @@ public record Lease(
             : Math.clamp(
                 getClusterTimeMicros(nowNanos),
                 grantedClusterTimeMicros,
-                grantedClusterTimeMicros + (nowNanos - sentNanos) / 1000);
+                grantedClusterTimeMicros + (nowNanos + suspendedNanos - sentNanos) / 1000);
     return new Lease(
             newEpoch,
             getLater(deadlineNanos, sentNanos + LeaseTimes.LEASE_NANOS),

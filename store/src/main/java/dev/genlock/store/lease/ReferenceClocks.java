@@ -44,6 +44,10 @@ public final class ReferenceClocks {
   private long lastUseNanos;
   private long lastDiscoveryNanos;
 
+  // The suspended time at the last query, and the lease clock at the first query with that time.
+  private long suspendedNanos = -1;
+  private long resumedNanos;
+
   private static final class Reference {
     final ReferenceInterval interval;
     boolean isUsed;
@@ -127,9 +131,14 @@ public final class ReferenceClocks {
         source.isAwaitingReply = false;
       }
     }
+    // A step of the wall clock within a round trip would postpone visibility times by its length.
+    if (suspendedNanos != loop.getSuspendedNanos() || reply.sentNanos() - resumedNanos < 0) {
+      return;
+    }
     ReferenceInterval interval = reference.interval;
     boolean wasBounded = interval.isBounded();
-    interval.addSample(reply.sentNanos(), reply.timeNanos(), loop.getNanoTime());
+    interval.updateSuspendedNanos(suspendedNanos);
+    interval.addSample(reply.sentNanos() - suspendedNanos, reply.timeNanos(), loop.getNanoTime());
     if (wasBounded && !interval.isBounded()) {
       LOG.warn(
           "The monotonic clock of this node or of registry node {} has run over 1% fast or slow",
@@ -196,6 +205,10 @@ public final class ReferenceClocks {
       source.isAwaitingReply = true;
       source.awaitingSinceNanos = nowNanos;
     }
-    sender.accept(source.address, new ClockQuery(nowNanos));
+    if (suspendedNanos != loop.getSuspendedNanos()) {
+      suspendedNanos = loop.getSuspendedNanos();
+      resumedNanos = nowNanos + suspendedNanos;
+    }
+    sender.accept(source.address, new ClockQuery(nowNanos + suspendedNanos));
   }
 }

@@ -20,6 +20,9 @@ public final class ReferenceInterval {
   private long upperNanos;
   private long upperLocalNanos;
 
+  /** The lease clock minus the local time, at the last sample. */
+  private long suspendedNanos;
+
   ReferenceInterval(long referenceId) {
     this.referenceId = referenceId;
   }
@@ -43,14 +46,23 @@ public final class ReferenceInterval {
     return upperNanos + scaleUp(localNanos - upperLocalNanos);
   }
 
-  /** Returns the local time before which the reference is certain not to show {@code timeNanos}. */
+  /**
+   * Returns the time on the lease clock before which the reference is certain not to show {@code
+   * timeNanos}.
+   */
   public long getEarliestArrivalNanos(long timeNanos) {
-    return upperLocalNanos + scaleDown(timeNanos - upperNanos);
+    return upperLocalNanos + suspendedNanos + scaleDown(timeNanos - upperNanos);
   }
 
   /** Returns the local time from which the reference is certain to have shown {@code timeNanos}. */
   public long getLatestArrivalNanos(long timeNanos) {
     return lowerLocalNanos + scaleUp(timeNanos - lowerNanos);
+  }
+
+  /** Widens the upper bound by a suspension. A sample from after it must follow. */
+  void updateSuspendedNanos(long newSuspendedNanos) {
+    upperLocalNanos -= newSuspendedNanos - suspendedNanos;
+    suspendedNanos = newSuspendedNanos;
   }
 
   /** The reference showed {@code timeNanos} between two local times. */

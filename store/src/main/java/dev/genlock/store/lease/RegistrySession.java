@@ -41,7 +41,10 @@ public final class RegistrySession {
   private final RegistryConnections connections;
   private final ImageReceiver receiver;
   private final ReferenceClocks referenceClocks;
+
+  /** On the lease clock. */
   private final TreeMap<Long, Long> sentNanosByRequestId = new TreeMap<>();
+
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
   private final WitnessGrants witnessGrants = new WitnessGrants();
@@ -93,7 +96,8 @@ public final class RegistrySession {
     self = new Roster.Reader(registration.nodeId(), 0);
     nextRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     lastRequestNanos = loop.getNanoTime();
-    lease = new Lease(0, lastRequestNanos, lastRequestNanos, lastRequestNanos, 0);
+    long leaseNowNanos = loop.getLeaseNanoTime();
+    lease = new Lease(0, leaseNowNanos, leaseNowNanos, lastRequestNanos, 0);
     connections =
         new RegistryConnections(
             loop,
@@ -175,7 +179,7 @@ public final class RegistrySession {
   }
 
   public boolean hasLease() {
-    return lease.isValid(loop.getNanoTime());
+    return lease.isValid(loop.getLeaseNanoTime());
   }
 
   public long getClusterTimeMicros() {
@@ -245,10 +249,11 @@ public final class RegistrySession {
 
   private void sendRequest() {
     long now = loop.getNanoTime();
+    long leaseNowNanos = now + loop.getSuspendedNanos();
     timer = null;
     lastRequestNanos = now;
     scheduleRequest(LeaseTimes.RENEWAL_INTERVAL_NANOS);
-    if (hasGrantSinceHistoryCheck && !lease.isValid(now)) {
+    if (hasGrantSinceHistoryCheck && !lease.isValid(leaseNowNanos)) {
       beginHistoryCheck();
     }
     if (historyCheck != null) {
@@ -257,20 +262,22 @@ public final class RegistrySession {
       connections.sendHeartbeat(registration);
     } else {
       long requestId = nextRequestId++;
-      sentNanosByRequestId.values().removeIf(sent -> now - sent > 10 * LeaseTimes.LEASE_NANOS);
-      sentNanosByRequestId.put(requestId, now);
+      sentNanosByRequestId
+          .values()
+          .removeIf(sent -> leaseNowNanos - sent > 10 * LeaseTimes.LEASE_NANOS);
+      sentNanosByRequestId.put(requestId, leaseNowNanos);
       connections.sendHeartbeat(listener.createLeaseRequest(requestId, !renewalWaiters.isEmpty()));
-      askWitnessesIfLate(now);
+      askWitnessesIfLate(leaseNowNanos);
     }
     releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0, false);
     failAdminCalls(call -> now - call.deadlineNanos >= 0);
   }
 
-  private void askWitnessesIfLate(long nowNanos) {
-    long ageNanos = nowNanos - lease.readerDeadlineNanos() + LeaseTimes.READER_LEASE_NANOS;
-    if (ageNanos > WITNESS_DELAY_NANOS && lease.isValid(nowNanos)) {
+  private void askWitnessesIfLate(long leaseNowNanos) {
+    long ageNanos = leaseNowNanos - lease.readerDeadlineNanos() + LeaseTimes.READER_LEASE_NANOS;
+    if (ageNanos > WITNESS_DELAY_NANOS && lease.isValid(leaseNowNanos)) {
       long requestId = nextRequestId++;
-      sentNanosByRequestId.put(requestId, nowNanos);
+      sentNanosByRequestId.put(requestId, leaseNowNanos);
       connections.sendToAll(
           new NodeMessage.WitnessRequest(
               requestId, self.nodeId(), self.incarnation(), image.epoch()));
@@ -365,7 +372,13 @@ public final class RegistrySession {
     hasGrantSinceHistoryCheck = true;
     ClusterImage previous = image;
     image = granted.image();
-    lease = lease.renew(image.epoch(), sentNanos, loop.getNanoTime(), grant.clusterTimeMicros());
+    lease =
+        lease.renew(
+            image.epoch(),
+            sentNanos,
+            loop.getNanoTime(),
+            loop.getSuspendedNanos(),
+            grant.clusterTimeMicros());
     listener.onLease(previous, granted.deltas());
     releaseRenewalWaiters(
         waiter ->

@@ -59,7 +59,7 @@ final class CommitWitnessPoll {
 
   /**
    * @param queryId the newest query for which the proof holds
-   * @param promiseEndNanos the local time to which promises extend it, or null
+   * @param promiseEndNanos the time on the lease clock to which promises extend it, or null
    */
   record Proof(long queryId, @Nullable Long promiseEndNanos) {}
 
@@ -84,7 +84,12 @@ final class CommitWitnessPoll {
     long nowNanos = context.loop.getNanoTime();
     long ageNanos = nowNanos - waitStartNanos;
     long promiseNanos = ageNanos < MIN_LOG_AGE_FOR_PROMISE_NANOS ? 0 : ageNanos / 2;
-    return new WitnessQuery(shardId, queryId, log.getLastIndex(), promiseNanos, nowNanos);
+    return new WitnessQuery(
+        shardId,
+        queryId,
+        log.getLastIndex(),
+        promiseNanos,
+        nowNanos + context.loop.getSuspendedNanos());
   }
 
   /** Returns the newest list that this replica knows. */
@@ -137,7 +142,7 @@ final class CommitWitnessPoll {
     }
     boolean coversTerm = term == witnesses.term();
     long queryId = Long.MAX_VALUE;
-    long nowNanos = context.loop.getNanoTime();
+    long nowNanos = context.loop.getLeaseNanoTime();
     long remainingNanos = Long.MAX_VALUE;
     for (CommitWitness witness : witnesses.members()) {
       Answer answer = answersByReplicaId.get(witness.replicaId());

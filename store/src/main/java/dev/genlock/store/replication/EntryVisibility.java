@@ -32,7 +32,7 @@ final class EntryVisibility {
   private long dueNanos;
   private @Nullable Promise promise;
 
-  /** The log that ends with {@code (term, index)} is hidden before the local {@code endNanos}. */
+  /** The log that ends with {@code (term, index)} is hidden before {@code endNanos}. */
   private record Promise(long term, long index, long endNanos) {}
 
   /** {@code onDue} must apply the log up to the index that it receives. */
@@ -84,7 +84,7 @@ final class EntryVisibility {
     return true;
   }
 
-  /** Hides the present log before the local time {@code endNanos}. */
+  /** Hides the present log before {@code endNanos} on the lease clock. */
   void recordPromise(long endNanos) {
     promise = new Promise(log.getLastTerm(), log.getLastIndex(), endNanos);
   }
@@ -92,12 +92,12 @@ final class EntryVisibility {
   /** Returns whether no replica has applied more than this one, as long as it is a reader. */
   boolean isHidden() {
     Long endNanos = findHiddenEndNanos();
-    return endNanos != null && context.loop.getNanoTime() - endNanos < 0;
+    return endNanos != null && context.loop.getLeaseNanoTime() - endNanos < 0;
   }
 
   boolean isBeforeScheduledTime() {
     Long endNanos = findScheduledEndNanos();
-    return endNanos != null && context.loop.getNanoTime() - endNanos < 0;
+    return endNanos != null && context.loop.getLeaseNanoTime() - endNanos < 0;
   }
 
   /** Returns whether the timer applies the whole log sooner than a query could. */
@@ -123,7 +123,7 @@ final class EntryVisibility {
 
   private void recordLateness() {
     Long endNanos = findScheduledEndNanos();
-    long lateNanos = endNanos == null ? 0 : context.loop.getNanoTime() - endNanos;
+    long lateNanos = endNanos == null ? 0 : context.loop.getLeaseNanoTime() - endNanos;
     if (lateNanos > 0) {
       context.metrics.lateSchedules.increment();
       context.metrics.lateScheduleSeconds.increment(lateNanos / 1e9);

@@ -146,7 +146,7 @@ final class StoreIncarnation implements AutoCloseable {
     StoreNode current = node;
     return current == null
         ? 0
-        : Math.max(0, current.getLease().deadlineNanos() - loop.getNanoTime());
+        : Math.max(0, current.getLease().deadlineNanos() - loop.getLeaseNanoTime());
   }
 
   long getEpoch() {

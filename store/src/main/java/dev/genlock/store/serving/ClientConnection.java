@@ -139,7 +139,9 @@ final class ClientConnection implements FrameHandler {
     long updateEpoch = subscription.updateEpoch;
     Lease lease = service.getView().getLease();
     long nowNanos = connection.getLoop().getNanoTime();
-    if (updateEpoch == 0 || subscription.hasOutdatedTopology || !lease.mayRead(nowNanos)) {
+    if (updateEpoch == 0
+        || subscription.hasOutdatedTopology
+        || !lease.mayRead(nowNanos + connection.getLoop().getSuspendedNanos())) {
       return false;
     }
     sendQueuedFrames();

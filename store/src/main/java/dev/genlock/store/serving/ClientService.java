@@ -134,7 +134,7 @@ public final class ClientService {
     boolean hasWholeImage = deltas.stream().anyMatch(delta -> delta.fromEpoch() == 0);
     List<ImageDelta> changes = hasWholeImage ? List.of(image.computeDeltaFrom(previous)) : deltas;
     Set<String> deploymentNames =
-        routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getNanoTime());
+        routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getLeaseNanoTime());
     rebuildView();
     subscriptions.publish(previous, changes, deploymentNames);
   }
@@ -375,7 +375,7 @@ public final class ClientService {
   private ShardReplica getLeadingReplica(int shardId) {
     ShardReplica replica = replicas.find(shardId);
     if (replica == null
-        || !session.getLease().mayRead(loop.getNanoTime())
+        || !session.getLease().mayRead(loop.getLeaseNanoTime())
         || !replica.isLeading()
         || !view.isReader(replica.getState())) {
       throw new GenlockException(ErrorCode.NOT_PRIMARY, "the node does not lead shard " + shardId);

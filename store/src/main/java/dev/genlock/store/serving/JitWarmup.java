@@ -96,7 +96,7 @@ public final class JitWarmup implements FrameHandler {
           CompletableFuture.supplyAsync(
                   () -> factory.createService(loop, network, memory), loop::execute)
               .join();
-      service.setView(warmup.data.createView(startNanos));
+      service.setView(warmup.data.createView(loop.getLeaseNanoTime()));
       Address address = network.listenOnLoopback(loop, service::accept);
       loop.execute(
           () -> {

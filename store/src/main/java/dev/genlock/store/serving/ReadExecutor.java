@@ -83,6 +83,7 @@ final class ReadExecutor {
     planner.clear();
     // The clock is read after the rows: a pause in between must not produce an answer.
     long nowNanos = loop.getNanoTime();
+    long leaseNowNanos = nowNanos + loop.getSuspendedNanos();
     long clusterTimeMicros = view.getLease().getClusterTimeMicros(nowNanos);
     for (int i = 0; i < count; i++) {
       int start = i == 0 ? 0 : replyEnds[i - 1];
@@ -94,11 +95,11 @@ final class ReadExecutor {
       }
       ReplySink sink = planner.sinks[i];
       Lease lease = route.lastLease == null ? view.getLease() : route.lastLease;
-      if (!view.getLease().mayRead(nowNanos)) {
+      if (!view.getLease().mayRead(leaseNowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
       } else if (view.isRevoked()) {
         sendError(view, planner.requestIds[i], ErrorCode.NOT_READER, sink);
-      } else if (!lease.isValid(nowNanos)) {
+      } else if (!lease.isValid(leaseNowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
       } else if (hasUnreadableRow[i]) {
         metrics.incompleteReads.increment();
@@ -115,7 +116,7 @@ final class ReadExecutor {
         LittleEndian.putInt(
             output,
             start + ReadFrames.REPLY_LEASE_OFFSET,
-            (int) ((lease.deadlineNanos() - nowNanos) / 1000));
+            (int) ((lease.deadlineNanos() - leaseNowNanos) / 1000));
         LittleEndian.putLong(
             output, start + ReadFrames.REPLY_CLUSTER_TIME_OFFSET, clusterTimeMicros);
         sink.send(output, start, replyEnds[i] - start);

@@ -67,7 +67,7 @@ final class RouteIndex {
       Lease previousLease,
       List<ImageDelta> deltas,
       ClusterImage image,
-      long nowNanos) {
+      long leaseNowNanos) {
     Set<Integer> viewIds = new HashSet<>();
     Set<String> deploymentNames = new LinkedHashSet<>();
     for (ImageDelta delta : deltas) {
@@ -96,7 +96,7 @@ final class RouteIndex {
         }
       }
     }
-    update.commitChanges(nowNanos);
+    update.commitChanges(leaseNowNanos);
     return deploymentNames;
   }
 
@@ -223,18 +223,18 @@ final class RouteIndex {
     /**
      * Also removes expired routes: up to twice as many as it changes, which bounds their number.
      */
-    void commitChanges(long nowNanos) {
+    void commitChanges(long leaseNowNanos) {
       if (changes.isEmpty()) {
         return;
       }
       for (int count = 2 * changes.size();
           count > 0
               && !withdrawals.isEmpty()
-              && !withdrawals.getFirst().lastLease.isValid(nowNanos);
+              && !withdrawals.getFirst().lastLease.isValid(leaseNowNanos);
           count--) {
         Withdrawal withdrawal = withdrawals.removeFirst();
         ServingRoute route = routes.findRoute(withdrawal.routeId);
-        if (route != null && route.lastLease != null && !route.lastLease.isValid(nowNanos)) {
+        if (route != null && route.lastLease != null && !route.lastLease.isValid(leaseNowNanos)) {
           changes.putIfAbsent(withdrawal.routeId, null);
         }
       }

@@ -113,7 +113,7 @@ final class WarmupData {
     }
     pendingEntries[shardIndex] = createEntry(content);
     PendingKeys keys = PendingKeys.collect(List.of(pendingEntries[shardIndex]));
-    long hiddenEndNanos = loop.getNanoTime() + (random.nextBoolean() ? LEASE_NANOS : 0);
+    long hiddenEndNanos = loop.getLeaseNanoTime() + (random.nextBoolean() ? LEASE_NANOS : 0);
     shards[shardIndex].setPendingKeys(
         random.nextBoolean() ? keys : keys.hideUntil(loop, hiddenEndNanos, false));
   }

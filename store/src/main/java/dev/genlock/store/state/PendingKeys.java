@@ -67,7 +67,7 @@ public final class PendingKeys {
   }
 
   /**
-   * Returns these keys, hidden before {@code endNanos} on {@code clock}.
+   * Returns these keys, hidden before {@code endNanos} on the lease clock of {@code clock}.
    *
    * @param holdsReads see {@link #holdsReads}
    */
@@ -97,7 +97,7 @@ public final class PendingKeys {
     return this != NONE
         && (slots[findSlot(slots, combine(sourceId, keyHash))] != 0
             || (switchedTableIds != null && switchedTableIds.get(sourceId)))
-        && (hiding == null || hiding.clock.getNanoTime() - hiding.endNanos >= 0);
+        && (hiding == null || hiding.clock.getLeaseNanoTime() - hiding.endNanos >= 0);
   }
 
   private static long combine(int sourceId, long keyHash) {

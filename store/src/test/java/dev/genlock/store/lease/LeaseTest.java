@@ -13,7 +13,7 @@ class LeaseTest {
 
   @Test
   void leasesCountFromTheRequestAndNotFromTheGrant() {
-    Lease lease = NONE.renew(5, SECOND, 2 * SECOND, 0);
+    Lease lease = NONE.renew(5, SECOND, 2 * SECOND, 0, 0);
     assertThat(lease.mayRead(SECOND + LeaseTimes.READER_LEASE_NANOS - 1)).isTrue();
     assertThat(lease.mayRead(SECOND + LeaseTimes.READER_LEASE_NANOS)).isFalse();
     assertThat(lease.isValid(SECOND + LeaseTimes.LEASE_NANOS - 1)).isTrue();
@@ -22,14 +22,14 @@ class LeaseTest {
 
   @Test
   void witnessesCannotExtendTheLeaseOnAnEpoch() {
-    Lease lease = NONE.renew(5, 0, 0, 0).extendReading(LeaseTimes.LEASE_NANOS - 1);
+    Lease lease = NONE.renew(5, 0, 0, 0, 0).extendReading(LeaseTimes.LEASE_NANOS - 1);
     assertThat(lease.mayRead(LeaseTimes.LEASE_NANOS - 1)).isTrue();
     assertThat(lease.mayRead(LeaseTimes.LEASE_NANOS)).isFalse();
   }
 
   @Test
   void delayedGrantDoesNotSetClusterTimeBack() {
-    Lease lease = NONE.renew(5, 0, 0, 1_000_000).renew(5, 0, 2 * SECOND, 1_000_000);
+    Lease lease = NONE.renew(5, 0, 0, 0, 1_000_000).renew(5, 0, 2 * SECOND, 0, 1_000_000);
     assertThat(lease.getClusterTimeMicros(2 * SECOND)).isEqualTo(3_000_000);
   }
 
