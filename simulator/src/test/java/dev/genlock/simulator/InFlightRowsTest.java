@@ -54,6 +54,7 @@ class InFlightRowsTest {
   enum Failure {
     KILL,
     PAUSE,
+    DISK_STALL,
     CUT_OFF,
     /** A cut-off from the servers only. */
     ISOLATION
@@ -157,6 +158,19 @@ class InFlightRowsTest {
           assertThat(roster.primary()).isNotEqualTo("store-5");
           setTarget(cluster, new Roster.Target("store-5", roster.durable(), List.of()));
           return List.of(roster.primary());
+        });
+  }
+
+  @Test
+  void primarysDiskStalls() {
+    assertPromptReads(
+        Failure.DISK_STALL,
+        4,
+        3,
+        3,
+        cluster -> {
+          addCaches(cluster);
+          return List.of(getHotRoster(cluster.getImage()).primary());
         });
   }
 
@@ -303,6 +317,7 @@ class InFlightRowsTest {
     SimulatedHost failed = findHost(cluster, nodeId);
     switch (failure) {
       case KILL -> cluster.scheduler.schedule(0, () -> failed.stopProcess(false));
+      case DISK_STALL -> findStore(cluster, nodeId).getDisk().stall(FAULT_NANOS);
       case PAUSE -> failed.findProcess().pause(FAULT_NANOS);
       case CUT_OFF, ISOLATION -> {
         for (SimulatedHost other : hosts) {
@@ -314,9 +329,12 @@ class InFlightRowsTest {
   }
 
   private static SimulatedHost findHost(SimulatedCluster cluster, String nodeId) {
+    return findStore(cluster, nodeId).getHost();
+  }
+
+  private static SimulatedStoreServer findStore(SimulatedCluster cluster, String nodeId) {
     return cluster.storeServers.stream()
-        .map(Server::getHost)
-        .filter(host -> host.getName().equals(nodeId))
+        .filter(store -> store.getHost().getName().equals(nodeId))
         .findFirst()
         .orElseThrow();
   }

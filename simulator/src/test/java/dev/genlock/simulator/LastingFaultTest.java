@@ -294,6 +294,17 @@ class LastingFaultTest extends SourceClusterFixture {
         .allMatch(roster -> roster.durable().size() == 3);
   }
 
+  @Test
+  @ExpectedToFail("slow-link-not-detected")
+  void writesRecoverFromOneSlowLink() {
+    startCluster(3);
+    cluster.network.slowDown(getStore(1).getHost(), getStore(2).getHost(), CUT_NANOS, 300_000_000);
+
+    writeForSeconds(30);
+
+    assertWritesSucceedWithin(200);
+  }
+
   private void assertFullyReplicatedWithout(String nodeId) {
     assertThat(cluster.getImage().rosters().values())
         .map(Roster::durable)

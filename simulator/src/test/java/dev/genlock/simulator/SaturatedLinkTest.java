@@ -12,6 +12,8 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.harness.scenario.Scenario;
 import dev.genlock.harness.scenario.ScenarioSchema;
 import dev.genlock.harness.scenario.ScenarioSettings;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
 import dev.genlock.simulator.machine.Scheduler;
 import dev.genlock.simulator.machine.SimulatedHost;
@@ -30,6 +32,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Four store nodes that each send 500 kB/s, and rows of 1 kB. The links carry about 1,750 reads a
@@ -153,6 +158,53 @@ class SaturatedLinkTest {
                                 .getStatus(0)
                             == FeatureStatus.NOT_FOUND))
         .isEmpty();
+  }
+
+  enum Copy {
+    MOVE,
+    CATCH_UP,
+    RESHARD
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CATCH_UP", "RESHARD"})
+  @ExpectedToFail("starvation-evicts-stores")
+  void copyOfShardsEvictsNoStore(Copy copy) {
+    storeHosts.forEach(host -> cluster.network.capLink(host, 1000 * LINK_BYTES_PER_SECOND));
+    SimulatedStoreServer joiner = cluster.storeServers.getFirst();
+    if (copy == Copy.CATCH_UP) {
+      joiner.getHost().stopProcess(false);
+    }
+    awaitResult(writer.writeAsync(createRows(12_000), WriteKind.LOAD));
+    offerLoad(0, 0, 1);
+    evictedIds.clear();
+    storeHosts.forEach(host -> cluster.network.capLink(host, LINK_BYTES_PER_SECOND));
+    int keyspaceId =
+        cluster.getImage().sources().values().stream()
+            .filter(source -> source.definition().name().equals("sim_user_stats"))
+            .findFirst()
+            .orElseThrow()
+            .keyspaceId();
+
+    switch (copy) {
+      case MOVE ->
+          awaitResult(writingClient.callAdminAsync(new AdminRequest.DrainNode("store-1", false)));
+      case CATCH_UP -> {
+        joiner.start();
+        while (!cluster.getImage().isLive("store-1")) {
+          scheduler.runUntil(scheduler.getNowNanos() + 1_000_000);
+        }
+      }
+
+      case RESHARD -> new RandomPlacement(cluster).startReshard(keyspaceId, 12);
+    }
+    Phase phase = offerLoad(100, 50, 60);
+
+    assertThat(evictedIds).isEmpty();
+    assertThat(phase.writes.getErrorCodes()).isEmpty();
+    NodesReply.ShardHealth shards =
+        awaitResult(writingClient.callAdminAsync(new AdminRequest.GetNodes())).shards();
+    assertThat(shards.movingCount() + shards.underReplicatedCount()).isZero();
   }
 
   @Test

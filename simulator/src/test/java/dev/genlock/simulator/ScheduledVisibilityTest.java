@@ -35,6 +35,7 @@ class ScheduledVisibilityTest {
     PAUSED_CACHE,
     PAUSED_PRIMARY,
     KILLED_PRIMARY,
+    STALLED_PRIMARY_DISK,
     /** Each registry node stops for 0.7 s in turn, so the reference clock changes. */
     PAUSED_REGISTRY
   }
@@ -121,6 +122,10 @@ class ScheduledVisibilityTest {
       case SHORT_PAUSES -> pauseRandomStore(fixture, random);
       case PAUSED_CACHE -> pauseHost(findHost(cluster, roster.target().caches().getLast()), 2500);
       case PAUSED_PRIMARY -> pauseHost(findHost(cluster, roster.primary()), 2500);
+      case STALLED_PRIMARY_DISK ->
+          cluster.storeServers.stream()
+              .filter(store -> store.getHost().getName().equals(roster.primary()))
+              .forEach(store -> store.getDisk().stall(TimeUnit.SECONDS.toNanos(SECONDS)));
       case KILLED_PRIMARY -> findHost(cluster, roster.primary()).stopProcess(false);
       case PAUSED_REGISTRY -> {
         for (int index = 0; index < cluster.registryServers.size(); index++) {
