@@ -50,7 +50,7 @@ class ReadExecutorTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {EventLoop.class},
-                (_, _, _) -> nowNanos);
+                (_, method, _) -> method.getName().equals("getSuspendedNanos") ? 0 : nowNanos);
     try (TableMemory memory = new TableMemory()) {
       WarmupData data = new WarmupData(memory);
       ServingView view = data.createView(nowNanos);
