@@ -34,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Four store nodes that each send 500 kB/s, and rows of 1 kB. The links carry about 1,750 reads a
@@ -167,15 +166,16 @@ class SaturatedLinkTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CATCH_UP", "RESHARD"})
-  @ExpectedToFail("starvation-evicts-stores")
+  @EnumSource
   void copyOfShardsEvictsNoStore(Copy copy) {
     storeHosts.forEach(host -> cluster.network.capLink(host, 1000 * LINK_BYTES_PER_SECOND));
     SimulatedStoreServer joiner = cluster.storeServers.getFirst();
     if (copy == Copy.CATCH_UP) {
       joiner.getHost().stopProcess(false);
     }
-    awaitResult(writer.writeAsync(createRows(12_000), WriteKind.LOAD));
+    while (nextKey < 6000) {
+      awaitResult(writer.writeAsync(createRows(100)));
+    }
     offerLoad(0, 0, 1);
     evictedIds.clear();
     storeHosts.forEach(host -> cluster.network.capLink(host, LINK_BYTES_PER_SECOND));
@@ -198,7 +198,7 @@ class SaturatedLinkTest {
 
       case RESHARD -> new RandomPlacement(cluster).startReshard(keyspaceId, 12);
     }
-    Phase phase = offerLoad(100, 50, 60);
+    Phase phase = offerLoad(100, 50, 90);
 
     assertThat(evictedIds).isEmpty();
     assertThat(phase.writes.getErrorCodes()).isEmpty();

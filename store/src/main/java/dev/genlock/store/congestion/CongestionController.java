@@ -8,6 +8,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.LinkThrottle.EntryLimit;
 import dev.genlock.store.congestion.LinkThrottle.ReplyLimit;
 import dev.genlock.store.lease.Lease;
+import dev.genlock.store.replication.CopyBudget;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.state.BatchLimits;
 import io.micrometer.core.instrument.Gauge;
@@ -39,8 +40,10 @@ public final class CongestionController {
   public final EntryBudget entryBudget;
   private final EventLoop loop;
   private final Supplier<Lease> currentLease;
+  private final CopyBudget copyBudget;
   private volatile EntryLimit entryLimit;
   private volatile ReplyLimit replyLimit;
+  private EntryLimit copyLimit;
   private List<String> suspectIds = List.of();
   private double replyBytesPerSecond;
   private double replicationBytesPerSecond;
@@ -62,6 +65,8 @@ public final class CongestionController {
     nextWarningNanos = intervalStartNanos;
     entryLimit = EntryLimit.createInitial(intervalStartNanos);
     replyLimit = ReplyLimit.createInitial(intervalStartNanos);
+    copyLimit = new EntryLimit(0, entryLimit.reductionNanos());
+    copyBudget = links.copyBudget;
     probe = new DelayProbe(loop, links);
     replyBudget = new ReplyBudget(loop);
     entryBudget = new EntryBudget(limits, entryLimit.fraction());
@@ -160,6 +165,10 @@ public final class CongestionController {
       entryBudget.setFraction(entries.fraction());
     }
     replyBudget.setLimit(replies.bytesPerSecond());
+    copyLimit =
+        LinkThrottle.computeCopyLimit(
+            copyLimit, sample, copyBudget.wasFilled(), copyBudget.getIdleNanos());
+    copyBudget.setLimit(copyLimit.fraction() * LinkThrottle.MAX_COPY_BYTES_PER_SECOND);
     entryLimit = entries;
     replyLimit = replies;
   }

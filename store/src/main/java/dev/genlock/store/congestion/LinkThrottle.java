@@ -20,6 +20,9 @@ final class LinkThrottle {
   /** Entries grow beyond this only while they fill it, so a load's start floods no slow link. */
   private static final double INITIAL_ENTRY_FRACTION = 1 / 16.0;
 
+  static final double MAX_COPY_BYTES_PER_SECOND = 1e11;
+  private static final double MIN_COPY_BYTES_PER_SECOND = 125_000;
+
   private static final double REPLICATION_SHARE = 1 / 3.0;
 
   /** After this long without a reply, nothing is known about the link, and entries may grow. */
@@ -63,7 +66,7 @@ final class LinkThrottle {
     }
   }
 
-  /** The size of log entries, as a fraction of the largest. */
+  /** The size of log entries or the rate of copies, as a fraction of the largest. */
   record EntryLimit(double fraction, long reductionNanos) {
     static EntryLimit createInitial(long nowNanos) {
       return new EntryLimit(INITIAL_ENTRY_FRACTION, nowNanos - 2 * SLOW_GROWTH_NANOS);
@@ -91,6 +94,33 @@ final class LinkThrottle {
   private LinkThrottle() {}
 
   static EntryLimit computeEntryLimit(EntryLimit limit, Sample sample) {
+    EntryLimit next =
+        adjustLimit(
+            limit, sample, sample.hasFilledEntry || limit.fraction < INITIAL_ENTRY_FRACTION);
+    return new EntryLimit(Math.clamp(next.fraction, MIN_ENTRY_FRACTION, 1), next.reductionNanos);
+  }
+
+  /**
+   * Each copy starts slowly. Copies may take half of the replication, so that they catch up with
+   * any load.
+   */
+  static EntryLimit computeCopyLimit(
+      EntryLimit limit, Sample sample, boolean wasFilled, long idleNanos) {
+    // Unlike a window, a rate goes on filling a queue that delays its samples.
+    EntryLimit next =
+        sample.delays.unansweredNanos() > THRESHOLD_NANOS
+            ? new EntryLimit(MIN_REDUCTION_FACTOR * limit.fraction, sample.nowNanos)
+            : adjustLimit(limit, sample, wasFilled);
+    double bytesPerSecond =
+        idleNanos > SAMPLE_TIMEOUT_NANOS ? 0 : next.fraction * MAX_COPY_BYTES_PER_SECOND;
+    double minBytesPerSecond =
+        Math.max(MIN_COPY_BYTES_PER_SECOND, sample.replicationBytesPerSecond / 2);
+    return new EntryLimit(
+        Math.min(1, Math.max(minBytesPerSecond, bytesPerSecond) / MAX_COPY_BYTES_PER_SECOND),
+        next.reductionNanos);
+  }
+
+  private static EntryLimit adjustLimit(EntryLimit limit, Sample sample, boolean mayGrow) {
     if (sample.delays.entryNanos() == NO_SAMPLE && sample.sampleAgeNanos <= SAMPLE_TIMEOUT_NANOS) {
       return limit;
     }
@@ -103,16 +133,16 @@ final class LinkThrottle {
               MAX_REDUCTION_FACTOR * Math.sqrt((double) THRESHOLD_NANOS / delayNanos));
       // The last reduction shows only in round trips that began after it.
       return sinceReductionNanos > delayNanos
-          ? new EntryLimit(Math.max(MIN_ENTRY_FRACTION, factor * limit.fraction), sample.nowNanos)
+          ? new EntryLimit(factor * limit.fraction, sample.nowNanos)
           : limit;
     }
-    if (!sample.hasFilledEntry && limit.fraction >= INITIAL_ENTRY_FRACTION) {
+    if (!mayGrow) {
       return limit;
     }
     // Soon after a reduction, a short delay is only a gap between two entries.
     boolean isIdle = delayNanos < IDLE_DELAY_NANOS && sinceReductionNanos > SLOW_GROWTH_NANOS;
     double factor = isIdle ? IDLE_ENTRY_GROWTH_FACTOR : BUSY_GROWTH_FACTOR;
-    return new EntryLimit(Math.min(1, factor * limit.fraction), limit.reductionNanos);
+    return new EntryLimit(factor * limit.fraction, limit.reductionNanos);
   }
 
   static ReplyLimit computeReplyLimit(ReplyLimit limit, Sample sample) {

@@ -47,7 +47,7 @@ final class ShardExporter {
   private final PeerLinks links;
   private final RandomGenerator random;
   private final int chunkBytes;
-  private final long windowBytes;
+  private final long windowChunkCount;
   private final ExportBacklog nodeBacklog;
   private final Map<Integer, Destination> destinations = new TreeMap<>();
   private final ArrayDeque<VersionScan> scans = new ArrayDeque<>();
@@ -56,6 +56,7 @@ final class ShardExporter {
   private static final class Destination {
     final ArrayDeque<RowBlockWriter> blocks = new ArrayDeque<>();
     final List<Import> inFlight = new ArrayList<>();
+
     int silentTicks;
   }
 
@@ -76,10 +77,8 @@ final class ShardExporter {
     this.links = links;
     this.random = random;
     this.chunkBytes = chunkBytes;
-    windowBytes =
-        (long) chunkBytes
-            * Math.clamp(
-                CHUNKS_PER_NEW_SHARD * newShardIds.size() / oldShardCount, 1, MAX_WINDOW_CHUNKS);
+    windowChunkCount =
+        Math.clamp(CHUNKS_PER_NEW_SHARD * newShardIds.size() / oldShardCount, 1, MAX_WINDOW_CHUNKS);
     restart();
   }
 
@@ -118,7 +117,7 @@ final class ShardExporter {
     while (committedRows.next()) {
       int tableId = committedRows.getTableId();
       if (committedRows.getRowLength() > 0 && !TableIds.isArchiveRemoval(tableId)) {
-        enqueueRow(getVersionId(tableId), committedRows);
+        enqueueRow(getVersionId(tableId), committedRows, chunkBytes);
       }
     }
   }
@@ -139,8 +138,10 @@ final class ShardExporter {
 
   void tick() {
     for (Destination destination : destinations.values()) {
-      if (!destination.inFlight.isEmpty() && ++destination.silentTicks % RETRY_TICKS == 0) {
-        destination.inFlight.forEach(this::send);
+      if (!destination.inFlight.isEmpty()
+          && !links.copyBudget.hasWaitingMessages()
+          && ++destination.silentTicks % RETRY_TICKS == 0) {
+        destination.inFlight.forEach(message -> submitImport(destination, message));
       }
       if (destination.silentTicks > SilenceDetector.PROBE_DELAY_TICKS) {
         Roster roster = session.getImage().rosters().get(destination.inFlight.getFirst().shardId());
@@ -153,6 +154,7 @@ final class ShardExporter {
   }
 
   private void restart() {
+    destinations.values().forEach(destination -> destination.inFlight.clear());
     destinations.clear();
     scans.clear();
     scans.addAll(VersionScan.listAll(state));
@@ -161,12 +163,14 @@ final class ShardExporter {
 
   private void advance() {
     RowBlockWriter scannedRows = new RowBlockWriter(0);
+    // An import becomes one log entry, so its size matters on the receiver's link too.
+    int blockBytes = scans.isEmpty() ? chunkBytes : links.copyBudget.limitMessageBytes(chunkBytes);
     while (!scans.isEmpty()
         && nodeBacklog.allowsScans()
-        && scannedRows.size() < chunkBytes
-        && backlogBytes < windowBytes) {
+        && scannedRows.size() < blockBytes
+        && backlogBytes < windowChunkCount * blockBytes) {
       VersionScan scan = scans.getFirst();
-      if (!scan.readPage(chunkBytes, scan.getVersionId(), scannedRows)) {
+      if (!scan.readPage(blockBytes, scan.getVersionId(), scannedRows)) {
         break;
       }
       if (scan.isFinished()) {
@@ -174,7 +178,7 @@ final class ShardExporter {
       }
     }
     for (RowBlockReader rows = scannedRows.createReader(); rows.next(); ) {
-      enqueueRow(rows.getTableId(), rows);
+      enqueueRow(rows.getTableId(), rows, blockBytes);
     }
     destinations.forEach(this::sendBlocks);
   }
@@ -191,7 +195,7 @@ final class ShardExporter {
               session.getImage().epoch(),
               destination.blocks.removeFirst().toByteArray());
       destination.inFlight.add(message);
-      send(message);
+      submitImport(destination, message);
     }
   }
 
@@ -204,11 +208,11 @@ final class ShardExporter {
     return TableIds.isStaged(tableId) ? source.getStagedVersionId() : source.getVersionId();
   }
 
-  private void enqueueRow(int versionId, RowBlockReader row) {
+  private void enqueueRow(int versionId, RowBlockReader row, int blockBytes) {
     int shardId = newShardIds.get(Keyspace.getSlotIndex(row.computeKeyHash(), newShardIds.size()));
     ArrayDeque<RowBlockWriter> blocks =
         destinations.computeIfAbsent(shardId, _ -> new Destination()).blocks;
-    if (blocks.isEmpty() || blocks.getLast().size() >= chunkBytes) {
+    if (blocks.isEmpty() || blocks.getLast().size() >= blockBytes) {
       blocks.add(new RowBlockWriter());
     }
     blocks.getLast().append(versionId, row);
@@ -218,6 +222,18 @@ final class ShardExporter {
   private void addBacklog(long byteCount) {
     backlogBytes += byteCount;
     nodeBacklog.byteCount += byteCount;
+  }
+
+  private void submitImport(Destination destination, Import message) {
+
+    links.copyBudget.submit(
+        () -> {
+          if (!destination.inFlight.contains(message)) {
+            return 0;
+          }
+          send(message);
+          return message.rows().length;
+        });
   }
 
   private void send(Import message) {

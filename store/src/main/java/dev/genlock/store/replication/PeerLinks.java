@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 public final class PeerLinks {
   private static final int FRAME_BYTES = 1 << 20;
 
+  public final CopyBudget copyBudget;
   public final SilenceDetector silence =
       new SilenceDetector(nodeId -> send(nodeId, new PeerMessage.Ping()));
 
@@ -61,6 +62,7 @@ public final class PeerLinks {
       MeterRegistry meters,
       Listener listener) {
     this.loop = loop;
+    copyBudget = new CopyBudget(loop);
     this.session = session;
     this.budget = budget;
     this.listener = listener;

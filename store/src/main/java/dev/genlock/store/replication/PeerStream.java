@@ -64,6 +64,7 @@ final class PeerStream {
   private int remainingBackoffTicks;
   private boolean hasMatched;
   private boolean readingDisk;
+  private boolean hasReachedTail;
   private boolean closed;
   private @Nullable Snapshot snapshot;
 
@@ -71,6 +72,7 @@ final class PeerStream {
     final StateScan scan;
     SnapshotChunk chunk;
     boolean isWaitingForDisk;
+    boolean isQueued;
 
     Snapshot(StateScan scan, SnapshotChunk chunk) {
       this.scan = scan;
@@ -221,7 +223,9 @@ final class PeerStream {
     if (snapshot != current) {
       return;
     }
-    byte[] rows = current.scan.readChunk(context.limits.chunkBytes());
+    byte[] rows =
+        current.scan.readChunk(
+            context.links.copyBudget.limitMessageBytes(context.limits.chunkBytes()));
     current.isWaitingForDisk = rows.length == 0 && !current.scan.isFinished();
     if (current.isWaitingForDisk) {
       context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> sendNextChunk(current));
@@ -236,13 +240,32 @@ final class PeerStream {
             true,
             current.scan.isFinished(),
             rows);
-    context.links.send(peer.nodeId(), current.chunk);
+    submitChunk(current);
+  }
+
+  private void submitChunk(Snapshot current) {
+    if (current.isQueued) {
+      return;
+    }
+    current.isQueued = true;
+    context.links.copyBudget.submit(
+        () -> {
+          current.isQueued = false;
+          if (snapshot != current) {
+            return 0;
+          }
+          context.links.send(peer.nodeId(), current.chunk);
+          return current.chunk.data().length;
+        });
   }
 
   void tick() {
     remainingBackoffTicks = Math.max(0, remainingBackoffTicks - 1);
     if (snapshot == null && matchIndex >= sentIndex) {
       sendNewEntries();
+      return;
+    }
+    if (snapshot != null && snapshot.isQueued) {
       return;
     }
     silentTicks++;
@@ -260,7 +283,7 @@ final class PeerStream {
       if (snapshot.chunk.last()) {
         sendAppend(sentIndex, sentTerm, true, List.of());
       }
-      context.links.send(peer.nodeId(), snapshot.chunk);
+      submitChunk(snapshot);
     }
   }
 
@@ -310,22 +333,36 @@ final class PeerStream {
         state.getShardId(),
         index + 1,
         lastIndex,
-        context.limits.catchUpBytes(),
+        context.links.copyBudget.limitMessageBytes(context.limits.catchUpBytes()),
         encodedEntries -> {
-          readingDisk = false;
-          if (closed) {
-            return;
-          }
-          List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
-          if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
-            startSnapshot(index);
-            return;
-          }
-          sendEntries(index, entries.getFirst().getPreviousTerm(), entries);
-          if (sentIndex == lastIndex) {
-            onReachedTail.run();
+          if (hasReachedTail) {
+            // Commits may be waiting for these entries.
+            sendReadEntries(index, lastIndex, encodedEntries);
+          } else {
+            context.links.copyBudget.submit(
+                () -> sendReadEntries(index, lastIndex, encodedEntries));
           }
         });
+  }
+
+  /** Sends the entries that the disk had after {@code index}, and returns their size. */
+  private int sendReadEntries(long index, long lastIndex, List<byte[]> encodedEntries) {
+    readingDisk = false;
+    hasReachedTail = false;
+    if (closed) {
+      return 0;
+    }
+    List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
+    if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
+      startSnapshot(index);
+      return 0;
+    }
+    sendEntries(index, entries.getFirst().getPreviousTerm(), entries);
+    if (sentIndex == lastIndex) {
+      hasReachedTail = true;
+      onReachedTail.run();
+    }
+    return encodedEntries.stream().mapToInt(entry -> entry.length).sum();
   }
 
   private void sendEntries(long previousIndex, long previousTerm, List<LogEntry> entries) {

@@ -26,6 +26,7 @@ final class SnapshotDonor {
     final long diskVersion;
     SnapshotChunk chunk;
     int silentTicks;
+    boolean isQueued;
 
     Transfer(StateScan scan, long diskVersion, SnapshotChunk chunk) {
       this.scan = scan;
@@ -51,13 +52,28 @@ final class SnapshotDonor {
       return;
     }
     if (request.sequence() == transfer.chunk.sequence() + 1) {
-      byte[] rows = transfer.scan.readChunk(context.limits.chunkBytes());
+      byte[] rows =
+          transfer.scan.readChunk(
+              context.links.copyBudget.limitMessageBytes(context.limits.chunkBytes()));
       transfer.chunk = createChunk(request, transfer.scan.isFinished(), rows);
     }
     if (request.sequence() == transfer.chunk.sequence()) {
       transfer.silentTicks = 0;
-      context.links.send(nodeId, transfer.chunk);
+      submitChunk(nodeId, transfer);
     }
+  }
+
+  private void submitChunk(String nodeId, Transfer transfer) {
+    if (transfer.isQueued) {
+      return;
+    }
+    transfer.isQueued = true;
+    context.links.copyBudget.submit(
+        () -> {
+          transfer.isQueued = false;
+          context.links.send(nodeId, transfer.chunk);
+          return transfer.chunk.data().length;
+        });
   }
 
   void endTransfer(long snapshotId) {
