@@ -206,6 +206,11 @@ final class ClusterChanger implements AutoCloseable {
                     == nodeIds.size());
   }
 
+  void waitForMoves() {
+    waitForReply(
+        "no moving shard", new AdminRequest.GetNodes(), reply -> reply.shards().movingCount() == 0);
+  }
+
   private void waitForNodes(
       String expected, List<String> nodeIds, Predicate<Stream<NodesReply.StoreNode>> condition) {
     waitForReply(

@@ -85,6 +85,21 @@ public enum Fault {
         && (group == Group.NONE || group != other.group);
   }
 
+  /** Returns whether reads are promised to continue while this is the only fault. */
+  boolean keepsReadsAvailable() {
+    return switch (this) {
+      case KILL_ALL,
+          KILL_ALL_WIPE_DISK,
+          KILL_ALL_OLD_DISKS,
+          TEAR_ALL_WRITES,
+          FAIL_ALL_SYNCS,
+          PARTITION,
+          ONE_WAY_PARTITION ->
+          false;
+      default -> true;
+    };
+  }
+
   boolean needsNamespaces() {
     return switch (this) {
       case ISOLATE_STORE,

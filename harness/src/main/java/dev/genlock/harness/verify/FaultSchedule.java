@@ -39,6 +39,9 @@ final class FaultSchedule {
   private static final long MAX_OVERLAP_DELAY_MILLIS = 2500;
   private static final Duration ROUND_GAP = Duration.ofSeconds(1);
 
+  /** Outlasts the clients' back-off, and the registry's wait before it moves replicas back. */
+  private static final Duration REBALANCE_DELAY = Duration.ofSeconds(8);
+
   /** A registry node notices a full disk only at the end of its preallocated log segment. */
   private static final Duration FULL_DISK_TIMEOUT = Duration.ofMinutes(10);
 
@@ -55,9 +58,15 @@ final class FaultSchedule {
    * One round, until the cluster had recovered. It includes the gap before its first fault, because
    * that fault can fail the calls in flight.
    *
+   * @param mustServeReads whether reads are promised to continue
    * @param loggedErrors why targets said that they stopped serving
    */
-  record Round(List<String> faults, long startNanos, long endNanos, List<String> loggedErrors) {}
+  record Round(
+      List<String> faults,
+      long startNanos,
+      long endNanos,
+      boolean mustServeReads,
+      List<String> loggedErrors) {}
 
   FaultSchedule(
       TestBed testBed,
@@ -146,11 +155,17 @@ final class FaultSchedule {
         started.finish().run();
         testBed.waitUntilHealthy(null);
       }
+      if (firstPass) {
+        Polling.waitFor(REBALANCE_DELAY);
+        changer.waitForMoves();
+      }
     } finally {
       List<String> loggedErrors = new ArrayList<>();
       logSizesByTarget.forEach(
           (target, size) -> findLoggedError(target, size).ifPresent(loggedErrors::add));
-      rounds.add(new Round(descriptions, startNanos, clock.getAsLong(), loggedErrors));
+      boolean mustServeReads = firstPass && faults.stream().allMatch(Fault::keepsReadsAvailable);
+      rounds.add(
+          new Round(descriptions, startNanos, clock.getAsLong(), mustServeReads, loggedErrors));
     }
     Polling.waitFor(ROUND_GAP);
   }

@@ -191,13 +191,9 @@ public final class Verification {
     } catch (GenlockException error) {
       failures.add("the history cannot be checked: " + error.getMessage());
     }
-    return new Report(
-        workload.seed(),
-        load,
-        failures,
-        skippedFaults,
-        measureRounds(rounds, HistoryFile.read(historyFiles.getFirst())),
-        callCounts);
+    List<RoundResult> results =
+        checkRounds(rounds, HistoryFile.read(historyFiles.getFirst()), failures);
+    return new Report(workload.seed(), load, failures, skippedFaults, results, callCounts);
   }
 
   /** The long timeout leaves it to the lease to reject a reply that arrived during a pause. */
@@ -219,8 +215,9 @@ public final class Verification {
     }
   }
 
-  private static List<RoundResult> measureRounds(
-      List<FaultSchedule.Round> rounds, History history) {
+  /** Adds each round whose reads should have continued, and did not, to {@code failures}. */
+  static List<RoundResult> checkRounds(
+      List<FaultSchedule.Round> rounds, History history, List<String> failures) {
     List<RoundResult> results = new ArrayList<>();
     RouteAnswers answers = new RouteAnswers(history.operations());
     for (FaultSchedule.Round round : rounds) {
@@ -232,12 +229,20 @@ public final class Verification {
                           && operation.invokeNanos() < round.endNanos())
               .filter(operation -> !operation.caller().endsWith(CallerGroup.GATEWAY_READER_ROLE))
               .toList();
+      Availability availability = Availability.measure(operations);
+      long refusalCount = operations.stream().filter(answers::isUnconfirmedRefusal).count();
+      long failedCount = availability.failedReadCount() - refusalCount;
+      if (round.mustServeReads() && failedCount > 0) {
+        failures.add(
+            "AVAILABILITY: %d reads of served routes failed during %s"
+                .formatted(failedCount, String.join("; ", round.faults())));
+      }
       results.add(
           new RoundResult(
               round.faults(),
               (round.endNanos() - round.startNanos()) / 1_000_000,
-              Availability.measure(operations),
-              operations.stream().filter(answers::isUnconfirmedRefusal).count(),
+              availability,
+              refusalCount,
               round.loggedErrors()));
     }
     return results;
