@@ -1,7 +1,5 @@
 # Cluster bugs and bounds that stay as they are
 
-**`staggered-power-loss`.** After the first node has left `durable`, the restarted majority is that node and one durable member. If that member's disk is an old copy, which the promise allows for one disk per shard, both lack acknowledged writes and neither can tell. Serving would trade a refusal for a wrong answer, so the shard still waits for the third node, with any disk. No fix was tried.
-
 **Loosened bounds.** Each was run with its old value.
 
 | Test | Result |
@@ -10,4 +8,11 @@
 | `RelayRouterTest.silentRelayIsBypassedAndThenAvoided`, 90 to 150 ms | Takes 255 ms. The bound follows the relay timeout, which a08be186 raised on purpose because it expired for almost every entry on slow machines. Healthy replication took 200 ms there (`relay-groups.md`), so no fixed timeout meets both. No promise rests on the bound: a silent relay stalls the commit as a reader anyway. Not restored. |
 | `LargeClusterTest`, all reads ended 150 ms after an outage | Restored; see `bug-reads-resume-late-after-outage.md`. |
 
-The exceptions in `docs/guarantees.md` for rows in flight, under the loss of a zone while replicas move and at a primary whose disk stalls, remain. No fix was tried.
+**Exceptions that `docs/guarantees.md` had gained.**
+
+| Exception | Outcome |
+|---|---|
+| Rows in flight when a zone is lost during a move (110bb814) | [Fixed](bug-zone-loss-during-move-fails-reads.md) and removed. A second zone that is lost before the replicas have returned is two failed replicas. |
+| Rows in flight at a primary whose disk stalls (afe4264e) | Not reproduced: `InFlightRowsTest.primarysDiskStalls` and a case of `ScheduledVisibilityTest` fail no read on 4 and 12 simulated nodes. It stays, because it was measured on 48 machines and its cause is unknown. |
+| A restart of all nodes takes 22 to 33 s (b08af4af) | Stays. It is the start of cold JVMs on one core; [fault-testing.md](fault-testing.md#the-time-of-a-restart-of-all-nodes) has three attempts, and no other was made. |
+| A reshard stalls writes for up to 1 s instead of 0.5 s (13bde227) | Stays. The switch needs several registry commits and the acknowledgement of every reader. Nothing was tried. |

@@ -21,6 +21,7 @@ import dev.genlock.protocol.control.RowSample;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {
@@ -128,6 +129,17 @@ class MemoryAdmissionTest extends DataVersionFixture {
 
     advanceTime(MINUTE);
     call(createLoad(200_000));
+  }
+
+  @Test
+  @ExpectedToFail("new-leader-forgets-reservations")
+  void loadKeepsItsReservationUnderANewLeader() {
+    call(createLoad(200_000));
+
+    host.catalog.onLeadershipChanged(false);
+    host.catalog.onLeadershipChanged(true);
+
+    assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
   }
 
   @Test

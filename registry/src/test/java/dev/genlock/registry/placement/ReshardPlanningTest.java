@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store nodes never report a reshard as ready, so it stays in its first phase. */
 class ReshardPlanningTest {
@@ -52,6 +53,17 @@ class ReshardPlanningTest {
                   shardIds.contains(roster.shardId()) ? byteCount : 0, 0, 0);
     }
     registry.loop.runForMillis(3_000);
+  }
+
+  @Test
+  @ExpectedToFail("full-cluster-cannot-reshard")
+  void nearlyFullClusterReshardsAfterItHasDoubled() {
+    IntStream.range(3, 6).forEach(index -> registry.startStore("n" + index, "zone" + index % 3));
+    // Three of the six shards on each node, which has 8 GiB.
+    registry.stores.values().forEach(store -> store.memoryUsedBytes = 3600L << 20);
+    setShardBytes(1200 << 20);
+
+    assertThat(startReshard(12)).hasSize(12);
   }
 
   @Test
