@@ -15,7 +15,7 @@ public final class CopyBudget {
   private final EventLoop loop;
   private final ArrayDeque<IntSupplier> senders = new ArrayDeque<>();
   private double bytesPerNano = Integer.MAX_VALUE;
-  private double availableBytes;
+  private double availableBytes = Double.MAX_VALUE;
   private long refillNanos;
   private boolean isDraining;
   private boolean wasFilled;
