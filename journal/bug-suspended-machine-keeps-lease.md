@@ -12,6 +12,8 @@ the hiding of an entry and a witness's promise as its reader sees it. Waits, suc
 
 **Tests.** `MachineSuspensionTest`, `EntryVisibilityTest.suspensionCounts*`, `SuspensionMeterTest` and Python's `test_lease_ends_while_the_monotonic_clock_is_suspended`.
 
+On real processes, a store node and its registry were stopped for 6 s, and a preloaded library then set the store's monotonic clock back by that time. Resumed alone, it served reads before the fix, and answers `LEASE_EXPIRED` with it.
+
 **Cost.** Two more clock readings for each check, which were not measured. A forward step of a wall clock ends that node's lease until its next renewal, and makes that client repeat its reads in flight.
 
 **Rejected.** Adding the jumps to the monotonic time itself: one wrong wall clock would then shorten a fence. `CLOCK_BOOTTIME`: the client runs on Java 17 without native calls, and on other systems than Linux.
