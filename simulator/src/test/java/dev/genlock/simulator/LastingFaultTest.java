@@ -288,7 +288,8 @@ class LastingFaultTest extends SourceClusterFixture {
       if (count == 20) {
         getStore(3).start();
       }
-      awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "x".repeat(100))));
+      // One entry fills a message to the joiner, so it cannot reach the end of the log by chance.
+      awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "x".repeat(1000))));
     }
     assertThat(cluster.getImage().rosters().values())
         .allMatch(roster -> roster.durable().size() == 3);

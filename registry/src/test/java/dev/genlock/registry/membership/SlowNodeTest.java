@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six store nodes in two replica sets, on virtual time. */
 class SlowNodeTest {
@@ -93,6 +94,15 @@ class SlowNodeTest {
 
     setDelay("n4", SlowCause.DISK, 900);
     assertThat(collectExcludedIds(3000)).containsExactly("n4");
+  }
+
+  @Test
+  @ExpectedToFail("starvation-evicts-stores")
+  void sharedCpuShortageExcludesNobody() {
+    registry.stores.keySet().forEach(id -> setDelay(id, SlowCause.PROCESSOR, 70));
+    setDelay("n4", SlowCause.PROCESSOR, 265);
+
+    assertThat(collectExcludedIds(10_000)).isEmpty();
   }
 
   @Test
