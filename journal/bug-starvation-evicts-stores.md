@@ -28,7 +28,12 @@
 **Limit.** A log entry is never split. The test's first form wrote its rows in one load on a link that was then capped to a thousandth. Single old entries then took 0.5 s each, and one node was still evicted
 during a drain or catch-up, probably as a slow node; no read or write failed. Without the fix that catch-up evicted none, but refused 102 writes. The test now writes 100 rows at a time.
 
-## A starved CPU: open
+## A shortage of CPU on all nodes: fixed
+
+`genlock verify` on 3 overloaded CPUs excluded a store node three times in 70 s, each for a "slow processor" of 75 to 265 ms. The rule took a node that is three times as slow as the others for an outlier, and a loop's lateness varies by more than that.
+As for the network, nobody is now excluded while more than a twentieth of the nodes report it. `SlowNodeTest.sharedCpuShortageExcludesNobody` shows it; the run was not repeated.
+
+## A node without CPU: open
 
 A store node that gets no CPU for over a second sends the same as a paused one: nothing. Every commit of its shards waits for it, so the registry must exclude it to keep the promise on writes, and it rejoins by itself.
 No detector can tell the two apart, so this half has no test.

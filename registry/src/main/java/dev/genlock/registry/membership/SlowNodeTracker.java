@@ -164,8 +164,8 @@ final class SlowNodeTracker {
               .mapToLong(report -> report.message.delayMicros())
               .findFirst()
               .orElse(0);
-      // On a congested network, the traffic of an excluded node would only congest another link.
-      boolean isCongested = cause == SlowCause.NETWORK && baselineMicros > 0;
+      // The load of an excluded node would only saturate another link or processor.
+      boolean isCongested = cause != SlowCause.DISK && baselineMicros > 0;
       thresholds.put(
           cause,
           isCongested

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six store nodes in two replica sets, on virtual time. */
 class SlowNodeTest {
@@ -97,7 +96,6 @@ class SlowNodeTest {
   }
 
   @Test
-  @ExpectedToFail("starvation-evicts-stores")
   void sharedCpuShortageExcludesNobody() {
     registry.stores.keySet().forEach(id -> setDelay(id, SlowCause.PROCESSOR, 70));
     setDelay("n4", SlowCause.PROCESSOR, 265);
