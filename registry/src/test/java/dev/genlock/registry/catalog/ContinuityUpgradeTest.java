@@ -3,10 +3,12 @@ package dev.genlock.registry.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Progress that was recorded at cluster version 2, where stats@1 has positions 0 to 10. */
 class ContinuityUpgradeTest extends ContinuityFixture {
@@ -34,6 +36,16 @@ class ContinuityUpgradeTest extends ContinuityFixture {
     checkpointRange(2, "kafka", PARTITION, 2, 6);
     checkpointRange(2, "kafka", PARTITION, 2, 10, new SkippedPositions(PARTITION, 4, 8));
     assertCanRollBack();
+  }
+
+  @Test
+  @ExpectedToFail("rollback-retry-acts-twice-after-upgrade")
+  void keyThatResemblesACallersPrefixKeepsItsReply() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("incident: 42");
+    AdminRequest.OpenWriter request = new AdminRequest.OpenWriter("stats", 1, "task");
+    long token = call(request, options).token();
+    upgradeAndReloadSnapshot();
+    assertThat(call(request, options).token()).isEqualTo(token);
   }
 
   @Test

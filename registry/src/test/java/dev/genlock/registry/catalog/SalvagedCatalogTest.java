@@ -6,11 +6,14 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -36,6 +39,58 @@ class SalvagedCatalogTest extends RestoreFixture {
     restoreWithCurrentLayout(catalog);
 
     assertThat(target.getState("prep", 3)).isEqualTo(GenerationState.RETIRED);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-revives-view-over-expired-rows")
+  void onlyViewsWhoseFreshRowsAnEarlierRetentionRemovedStayRetired() {
+    retireViews();
+    applyAndBackfill(
+        formatSource(SETTINGS)
+            + formatView("long_lived", 1, "10d")
+            + formatView("short_lived", 1, "1h"));
+    byte[] catalog = exportCatalog(this);
+    call(new AdminRequest.RetireView("long_lived", 1, true));
+    apply(formatSource(SETTINGS + ", retention: 1h"));
+    advanceTime(MINUTE);
+    apply(formatSource(SETTINGS + ", retention: 30d"));
+    advanceTime(MINUTE.multipliedBy(10));
+
+    restoreWithCurrentLayout(catalog);
+
+    assertThat(target.getState("long_lived", 1)).isEqualTo(GenerationState.RETIRED);
+    assertThat(target.getState("short_lived", 1)).isEqualTo(GenerationState.READY);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-missed-deletes")
+  void deletesOfALoadAfterTheCatalogAreCompared() {
+    apply(formatSource(SETTINGS + ", revision: other"));
+    byte[] catalog = exportCatalog(this);
+    Instant asOf = getNow();
+    replace(2, asOf);
+
+    restoreWithCurrentLayout(catalog);
+    target.getStatus();
+
+    assertThat(target.host.lastStatusRequest.generations().getLast().deletionMicros())
+        .isEqualTo(Timestamps.toMicros(asOf));
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-missed-deletes")
+  void rowsOfAGenerationThatWasRetiredAfterTheCatalogCountAsMissed() {
+    checkpointWriter(this, openWriter(this), "a", 1);
+    apply(formatSource(SETTINGS + ", revision: other"));
+    byte[] catalog = exportCatalog(this);
+    call(new AdminRequest.RetireSource("stats", 2, true));
+
+    restoreWithCurrentLayout(catalog);
+    checkpointWriter(target, openWriter(target), "a", 2);
+
+    target
+        .assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, createRollback("eta"))
+        .contains("stats@2");
   }
 
   @Test
