@@ -129,7 +129,8 @@ public final class SalvageCommand implements Callable<Integer> {
     List<BackupIndex.Source> sources = new ArrayList<>();
     try (RowSpool spool = new RowSpool(outputDirectory)) {
       stores.readShards(image, spool::addShard);
-      export = catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds);
+      export =
+          catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds, Instant.now());
       for (CatalogReply.SourceTable table : export.reply().sources()) {
         directory.writeRows(table, writer -> spool.drainRows(table.tableId(), writer::addBlock));
         sources.add(new BackupIndex.Source(table, spool.getRowCount(table.tableId()), null));

@@ -8,7 +8,6 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Progress that was recorded at cluster version 2, where stats@1 has positions 0 to 10. */
 class ContinuityUpgradeTest extends ContinuityFixture {
@@ -39,7 +38,6 @@ class ContinuityUpgradeTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("rollback-retry-acts-twice-after-upgrade")
   void keyThatResemblesACallersPrefixKeepsItsReply() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("incident: 42");
     AdminRequest.OpenWriter request = new AdminRequest.OpenWriter("stats", 1, "task");

@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -42,13 +41,10 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-revives-view-over-expired-rows")
   void onlyViewsWhoseFreshRowsAnEarlierRetentionRemovedStayRetired() {
     retireViews();
-    applyAndBackfill(
-        formatSource(SETTINGS)
-            + formatView("long_lived", 1, "10d")
-            + formatView("short_lived", 1, "1h"));
+    applyAndBackfill(formatSource(SETTINGS) + formatView("long_lived", 1, "10d"));
+    applyAndBackfill(formatSource(SETTINGS) + formatView("short_lived", 1, "1h"));
     byte[] catalog = exportCatalog(this);
     call(new AdminRequest.RetireView("long_lived", 1, true));
     apply(formatSource(SETTINGS + ", retention: 1h"));
@@ -63,7 +59,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-missed-deletes")
   void deletesOfALoadAfterTheCatalogAreCompared() {
     apply(formatSource(SETTINGS + ", revision: other"));
     byte[] catalog = exportCatalog(this);
@@ -78,7 +73,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-missed-deletes")
   void rowsOfAGenerationThatWasRetiredAfterTheCatalogCountAsMissed() {
     checkpointWriter(this, openWriter(this), "a", 1);
     apply(formatSource(SETTINGS + ", revision: other"));
@@ -90,7 +84,7 @@ class SalvagedCatalogTest extends RestoreFixture {
 
     target
         .assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, createRollback("eta"))
-        .contains("stats@2");
+        .contains("generation 2 holds rows that it missed");
   }
 
   @Test
@@ -198,7 +192,7 @@ class SalvagedCatalogTest extends RestoreFixture {
     restoreCatalog(
         target,
         SalvagedCatalog.fromBackup("cluster", catalog)
-            .exportCatalog(ClusterLayout.fromImage(host.getImage()), Map.of(), List.of())
+            .exportCatalog(ClusterLayout.fromImage(host.getImage()), Map.of(), List.of(), getNow())
             .reply()
             .catalog());
   }

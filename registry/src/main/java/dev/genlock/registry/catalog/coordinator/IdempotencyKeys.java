@@ -20,7 +20,8 @@ import java.util.function.Supplier;
  */
 final class IdempotencyKeys {
 
-  private static final String CALLER_SEPARATOR = ": ";
+  /** No header or command-line argument can contain it. */
+  private static final String CALLER_SEPARATOR = ":\0";
 
   private final Leader leader;
   private final boolean hasAuthenticatedCallers;

@@ -4,18 +4,23 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataHistory;
+import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.RestoreState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,15 +51,22 @@ public final class SalvageManager {
       CatalogEditor editor,
       ClusterLayout layout,
       Map<Integer, Integer> versionIds,
-      List<Integer> incompleteShardIds) {
+      List<Integer> incompleteShardIds,
+      Instant salvageTime) {
     RestoreManager.checkNotRestoring(editor);
     ClusterImage image = layout.toImage();
     editor.image.skipToEpoch(image.epoch());
+    if (editor.progress.values().stream().anyMatch(progress -> progress.deliveries() != null)) {
+      // A backup's image has no cluster version.
+      editor.image.raiseClusterVersion(ClusterVersion.RELEASE_0_3);
+    }
     adoptKeyspaces(editor, image);
     List<String> changes = new ArrayList<>();
     Map<Integer, SourceGeneration> oldSources = editor.image.sources.getAll();
     for (int sourceId : oldSources.keySet()) {
       if (!image.sources().containsKey(sourceId)) {
+        ComparisonManager.recordForcedRetirement(
+            editor, editor.getSource(sourceId), Evidence.createEmpty(editor.nowMicros));
         GenerationManager.removeSourceWithViews(editor, sourceId);
         changes.add("retired source " + editor.getSourceName(sourceId) + " and its views");
       }
@@ -67,7 +79,7 @@ public final class SalvageManager {
       }
     }
     adoptInitialLoads(editor, layout);
-    retireExpiredViews(editor, oldSources, changes);
+    retireExpiredViews(editor, oldSources, salvageTime, changes);
     recordLostWrites(editor, image, incompleteShardIds);
     skipIssuedNumbers(editor, layout, image);
     return changes;
@@ -96,19 +108,24 @@ public final class SalvageManager {
    * The old cluster retired these views before it could apply a retention that removes their rows.
    */
   private static void retireExpiredViews(
-      CatalogEditor editor, Map<Integer, SourceGeneration> oldSources, List<String> changes) {
+      CatalogEditor editor,
+      Map<Integer, SourceGeneration> oldSources,
+      Instant salvageTime,
+      List<String> changes) {
     for (ViewGeneration view : editor.image.views.getAll().values()) {
       SourceGeneration source = editor.getSource(view.sourceId());
       Duration retention = source.definition().retention();
       Duration maxStaleness = view.definition().maxStaleness();
-      boolean hadRetention =
-          retention != null
-              || !Objects.equals(
-                  source.expiredBeforeMicros(),
-                  Objects.requireNonNull(oldSources.get(source.id())).expiredBeforeMicros());
-      if (maxStaleness == null
-          ? hadRetention
-          : retention != null && maxStaleness.compareTo(retention) > 0) {
+      Long floorMicros = source.expiredBeforeMicros();
+      boolean lostFreshRows =
+          floorMicros != null
+              && !floorMicros.equals(
+                  Objects.requireNonNull(oldSources.get(source.id())).expiredBeforeMicros())
+              && (maxStaleness == null
+                  || Timestamps.toInstant(floorMicros).plus(maxStaleness).isAfter(salvageTime));
+      if (lostFreshRows
+          || (retention != null
+              && (maxStaleness == null || maxStaleness.compareTo(retention) > 0))) {
         GenerationManager.removeView(editor, view.id());
         changes.add("retired view " + editor.getViewName(view.id()));
       }
@@ -148,6 +165,8 @@ public final class SalvageManager {
           "the rows of source %s@%d belong to a data version with table id %d, which no layout describes; add the directories of more store nodes"
               .formatted(source.definition().name(), source.number(), versionId));
     }
+    boolean isLaterLoad =
+        version.number() > (isNew ? 0 : editor.getSource(source.id()).getServedVersion().number());
     if (isNew) {
       source
           .definition()
@@ -166,6 +185,13 @@ public final class SalvageManager {
             List.of(version.withState(DataVersion.State.SERVED, version.stateEpoch()))));
     if (isNew) {
       editor.sources = editor.sources.withCurrent(source.id());
+    }
+    if (isLaterLoad && editor.getProgress(source.id()).deliveries() != null) {
+      // The catalog does not tell whether the load deleted rows.
+      editor.editProgress(
+          source.id(),
+          progress ->
+              progress.editComparison(comparison -> comparison.recordDeletion(version.number())));
     }
     int lastNumber = source.dataVersions().stream().mapToInt(DataVersion::number).max().orElse(0);
     editor.editDataHistory(

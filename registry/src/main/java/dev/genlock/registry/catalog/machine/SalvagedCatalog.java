@@ -13,6 +13,7 @@ import dev.genlock.registry.catalog.generation.RestoreManager.BackupCatalog;
 import dev.genlock.registry.catalog.generation.SalvageManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -152,12 +153,15 @@ public final class SalvagedCatalog {
    * @param incompleteShardIds the shards that may lack acknowledged writes
    */
   public Export exportCatalog(
-      ClusterLayout layout, Map<Integer, Integer> versionIds, List<Integer> incompleteShardIds) {
+      ClusterLayout layout,
+      Map<Integer, Integer> versionIds,
+      List<Integer> incompleteShardIds,
+      Instant salvageTime) {
     CatalogEditor editor =
         new CatalogEditor(
             catalog.state(), new ImageEditor(catalog.image()), catalog.timeMicros(), 0, false);
     List<String> changes =
-        SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds);
+        SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds, salvageTime);
     return new Export(
         CatalogExport.exportCatalog(editor, clusterId, catalog.history(), catalog.retryRecords()),
         changes);
