@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -66,6 +67,22 @@ class SalvagedCatalogTest extends RestoreFixture {
     replace(2, asOf);
 
     restoreWithCurrentLayout(catalog);
+    target.getStatus();
+
+    assertThat(target.host.lastStatusRequest.generations().getLast().deletionMicros())
+        .isEqualTo(Timestamps.toMicros(asOf));
+  }
+
+  @Test
+  @ExpectedToFail("backup-during-replace-forgets-missed-deletes")
+  void deletesOfALoadDuringABackupAreCompared() {
+    apply(formatSource(SETTINGS + ", revision: other"));
+    Instant asOf = getNow();
+    var versions = Map.of("stats@2", new AdminRequest.CopiedVersion(1, asOf));
+
+    target.call(new AdminRequest.BeginRestore("backup", exportCatalog(this), 0, 0, versions));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", true));
     target.getStatus();
 
     assertThat(target.host.lastStatusRequest.generations().getLast().deletionMicros())
