@@ -129,6 +129,9 @@ public final class DataVersionManager {
       Gap gap = new Gap(backupMicros, editor.nowMicros, "a load was undone during the backup");
       editor.editProgress(sourceId, progress -> progress.addGap(gap));
     }
+    if (number > served.number()) {
+      recordUnseenLoad(editor, sourceId, number);
+    }
     String name = source.definition().name();
     if (number != 0 || editor.dataHistories.containsKey(name)) {
       editor.editDataHistory(
@@ -137,6 +140,16 @@ public final class DataVersionManager {
               new DataHistory(history.lastNumber(), history.versions(), null, List.of())
                   .withoutVersions(version -> version.sourceId() == sourceId)
                   .withVersion(history.getVersion(sourceId, number).withArchive(null)));
+    }
+  }
+
+  /** Records a load that is later than a restored catalog as one that may have deleted rows. */
+  static void recordUnseenLoad(CatalogEditor editor, int sourceId, int number) {
+    if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        && editor.getProgress(sourceId).deliveries() != null) {
+      editor.editProgress(
+          sourceId,
+          progress -> progress.editComparison(comparison -> comparison.recordDeletion(number)));
     }
   }
 

@@ -186,12 +186,8 @@ public final class SalvageManager {
     if (isNew) {
       editor.sources = editor.sources.withCurrent(source.id());
     }
-    if (isLaterLoad && editor.getProgress(source.id()).deliveries() != null) {
-      // The catalog does not tell whether the load deleted rows.
-      editor.editProgress(
-          source.id(),
-          progress ->
-              progress.editComparison(comparison -> comparison.recordDeletion(version.number())));
+    if (isLaterLoad) {
+      DataVersionManager.recordUnseenLoad(editor, source.id(), version.number());
     }
     int lastNumber = source.dataVersions().stream().mapToInt(DataVersion::number).max().orElse(0);
     editor.editDataHistory(
