@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.EntryCapture;
@@ -70,6 +71,8 @@ class Release1RulesTest extends CatalogFixture {
   void recoverANewShardOfAReshard() {
     createView();
     startReshard();
+    List<ProcessRef> processes = FakeHost.NODE_IDS.stream().map(id -> new ProcessRef(id, 1)).toList();
+    captureEntry(new Command.SetLiveness(processes, List.of()));
     captureEntry(EntryCapture.createRegistration(3, 2));
     var _ = catchThrowable(() -> call(new AdminRequest.RecoverShard(7)));
   }

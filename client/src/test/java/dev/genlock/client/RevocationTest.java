@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
@@ -92,6 +93,22 @@ class RevocationTest extends ClientFixture {
     failRequestsThatNeedTheRegistry();
 
     awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.MANIFEST_NOT_ADMITTED);
+  }
+
+  /** Only the metadata node got the new epoch before the registry's leader failed. */
+  @Test
+  @ExpectedToFail("leader-loss-after-view-promotion-stalls-reads")
+  void readOfAMovedRouteContinuesAtNodesThatLackItsEpoch() {
+    FeatureReader reader = openReader();
+    readVector(reader);
+    Set<Long> knownRouteIds = Set.copyOf(cluster.servedRoutes.keySet());
+    cluster.admit("eta", manifest, "prep@2", "zone@1");
+    cluster.servedRoutes.keySet().retainAll(knownRouteIds);
+    cluster.publish();
+    cluster.nodes.values().forEach(node -> node.epochLag = 2);
+    loop.runForMillis(1);
+
+    assertThat(readVector(reader).getGeneration(0)).isEqualTo(1);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.genlock.core.image.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +103,18 @@ class RestoredCatalogTest extends RestoreFixture {
         .assertRefused(
             ErrorCode.NOT_FOUND, new AdminRequest.GetDataChange("stats", 1, repeated.changeId()))
         .contains("`source versions` shows what is served");
+  }
+
+  @Test
+  @ExpectedToFail("old-cli-backup-loses-rows-after-erasure")
+  void catalogOfClusterVersion3IsRefusedAtVersion2() {
+    CatalogFixture older = new CatalogFixture() {};
+    older.host.resetImage(ClusterVersion.INITIAL);
+
+    older
+        .assertRefused(
+            ErrorCode.CONFLICT, new AdminRequest.BeginRestore("id", exportCatalog(this), 100))
+        .contains("cluster upgrade");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.genlock.registry.ratis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.concurrent.CompletableFuture;
 import static dev.genlock.registry.ratis.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +49,7 @@ class GuardedRatisTest {
   private final List<MemberDirectory> directories = new ArrayList<>();
   private final List<Voter> running = new ArrayList<>();
   private final NettyNetwork network = new NettyNetwork();
+  private final CompletableFuture<Void> loopReleased = new CompletableFuture<>();
   private List<Member> members;
 
   @BeforeEach
@@ -64,6 +68,7 @@ class GuardedRatisTest {
 
   @AfterEach
   void stopVoters() throws IOException {
+    loopReleased.complete(null);
     for (Voter voter : List.copyOf(running)) {
       voter.stop();
     }
@@ -117,6 +122,46 @@ class GuardedRatisTest {
     assertThat(follower.division.getRaftLog().contains(TermIndex.valueOf(1, 1))).isFalse();
     follower.stop();
     assertThat(new Voter(0).group.getPosition()).isEqualTo(new LogPosition(2, 2, 3));
+  }
+
+  /** It would otherwise vote for a candidate that lacks entries which it has acknowledged. */
+  @Test
+  @ExpectedToFail("installed-snapshot-shortens-log")
+  void logEndsAtAnInstalledSnapshotBeforeThatIsLoaded() throws Exception {
+    Voter follower = new Voter(0);
+    LogEntryProto voters = createVotersEntry(1, 0, 5);
+    follower.installSnapshot(1, 1, voters, true);
+    waitUntil(() -> follower.group.getAppliedIndex() == 1);
+    follower.loop.execute(loopReleased::join);
+    // The updater of Ratis blocks at the second entry, which exceeds the loop's queue.
+    for (long index = 2; index <= 3; index++) {
+      LogEntryProto.Builder entry = createEntry(1, index).toBuilder();
+      entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(new byte[9 << 20]));
+      follower.appendEntries(1, TermIndex.valueOf(1, index - 1), index, entry.build());
+    }
+    waitUntil(() -> follower.group.getAppliedIndex() == 2);
+
+    follower.installSnapshot(1, 8, voters, true);
+
+    assertThat(follower.group.getPosition()).isEqualTo(new LogPosition(1, 1, 8));
+  }
+
+  /** Ratis would never load the second, and so apply no more entries. */
+  @Test
+  @ExpectedToFail("installed-snapshot-shortens-log")
+  void secondSnapshotIsRefusedUntilTheFirstIsLoaded() throws Exception {
+    Voter follower = new Voter(0);
+    LogEntryProto voters = createVotersEntry(1, 0, 5);
+    follower.loop.execute(loopReleased::join);
+    follower.installSnapshot(1, 1, voters, true);
+
+    assertThatThrownBy(() -> follower.installSnapshot(1, 8, voters, false))
+        .hasMessageContaining("is loading");
+
+    loopReleased.complete(null);
+    waitUntil(() -> follower.group.getAppliedIndex() == 1);
+    follower.installSnapshot(1, 8, voters, true);
+    waitUntil(() -> follower.group.getAppliedIndex() == 8);
   }
 
   /** A paused state machine takes no snapshot, so the log would grow until the next restart. */
@@ -225,6 +270,7 @@ class GuardedRatisTest {
     private static final int LEADER_INDEX = 1;
 
     private final int index;
+    private final EventLoop loop = network.createLoop("voter");
     private final RpcGuard guard;
     private final RatisGroup group;
     private final RaftServer server;
@@ -238,7 +284,7 @@ class GuardedRatisTest {
       gate.tryOpen(Set.of(), List.of(report), 0);
       GroupStorage storage = GroupStorage.open(directory.getGroupFiles(), _ -> {});
       guard = new RpcGuard(directory.getMember().getPeerId(), gate, storage);
-      var machine = new RatisStateMachine(network.createLoop("voter"), this, storage, _ -> {});
+      var machine = new RatisStateMachine(loop, this, storage, _ -> {});
       group = RatisGroup.start(directory, guard, machine, RatisLog.DEFAULT_SNAPSHOT_INTERVAL, null);
       server = machine.getServer().join();
       division = server.getDivision(directory.getGroupId());
