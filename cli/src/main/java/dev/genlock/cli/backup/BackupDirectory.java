@@ -7,6 +7,7 @@ import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.transport.Connection;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -155,9 +156,16 @@ final class BackupDirectory {
   }
 
   List<Erasure> readErasures() throws IOException {
-    return readIndex().formatVersion() == 1
-        ? List.of()
-        : ErasureFile.decode(directory.resolve(ERASURE_FILE), readFile(ERASURE_FILE));
+    BackupIndex index = readIndex();
+    if (index.formatVersion() == 1) {
+      return List.of();
+    }
+    List<Erasure> records =
+        ErasureFile.decode(directory.resolve(ERASURE_FILE), readFile(ERASURE_FILE));
+    // Only the command of release 0.2.0 writes this format without an end time.
+    return index.endTime() != null
+        ? records
+        : CatalogExport.decodeCatalog(readCatalog()).completeErasures(records);
   }
 
   /** Passes on the row blocks. The checksum is known only after the last. */

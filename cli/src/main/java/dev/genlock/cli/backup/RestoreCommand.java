@@ -129,7 +129,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 uploadedCount,
                 skippedGenerationCount,
                 index.getCopiedVersions(),
-                retentionChanges));
+                retentionChanges,
+                decoded.version2ErasureIds() != null));
         ErasureFile.importRecords(client, erasures);
         ErasureFile.waitForErasures(client, ErasureReply.State.EXECUTED);
         bar.startPhase("Writing", index.countRows());

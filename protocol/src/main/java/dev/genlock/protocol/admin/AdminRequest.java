@@ -609,6 +609,8 @@ public sealed interface AdminRequest<R> {
    * @param copiedVersions by {@code source@N}; an absent one has the catalog's version
    * @param retentions by {@code source@N}, those that are longer than the catalog's; from cluster
    *     version 3
+   * @param completesErasures whether the caller imports the erasures as a catalog of cluster
+   *     version 3 describes them. Release 0.2.0 would remove the rows that followed an erasure.
    */
   @SuppressWarnings("ArrayRecordComponent")
   record BeginRestore(
@@ -617,7 +619,8 @@ public sealed interface AdminRequest<R> {
       int uploadedPartCount,
       int skippedGenerationCount,
       Map<String, CopiedVersion> copiedVersions,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RetentionChange> retentions)
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RetentionChange> retentions,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean completesErasures)
       implements Change {
     /** The log of release 0.1.0 has no {@code copiedVersions}. */
     public BeginRestore {
@@ -631,7 +634,14 @@ public sealed interface AdminRequest<R> {
         int uploadedPartCount,
         int skippedGenerationCount,
         Map<String, CopiedVersion> copiedVersions) {
-      this(backupId, catalog, uploadedPartCount, skippedGenerationCount, copiedVersions, Map.of());
+      this(
+          backupId,
+          catalog,
+          uploadedPartCount,
+          skippedGenerationCount,
+          copiedVersions,
+          Map.of(),
+          true);
     }
 
     public BeginRestore(String backupId, byte[] catalog, int skippedGenerationCount) {

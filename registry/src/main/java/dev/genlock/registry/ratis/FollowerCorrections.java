@@ -27,7 +27,7 @@ record FollowerCorrections(RaftServer server) {
     }
     RaftServer.Division division = RpcGuard.getDivision(server, request.getServerRequest());
     RaftLog log = division.getRaftLog();
-    if (log.getSnapshotIndex() <= division.getInfo().getLastAppliedIndex()) {
+    if (!isLoadingSnapshot(division)) {
       // Ratis never ends the pause for an installation that its leader has abandoned.
       ((RatisStateMachine) division.getStateMachine()).endPause();
     }
@@ -62,12 +62,20 @@ record FollowerCorrections(RaftServer server) {
       return server.installSnapshot(
           request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
     }
+    if (isLoadingSnapshot(division)) {
+      // The end of that load would cancel the load of this snapshot.
+      throw new IOException(server.getId() + " is loading an earlier snapshot");
+    }
     TermIndex last = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
     if (request.getSnapshotChunk().getDone() && contradictsLog(division.getRaftLog(), last)) {
       // Ratis discards the log only if it ends within the snapshot.
       IOUtils.getFromFuture(division.getRaftLog().truncate(last.getIndex()), () -> "truncate");
     }
     return server.installSnapshot(request);
+  }
+
+  private static boolean isLoadingSnapshot(RaftServer.Division division) {
+    return division.getRaftLog().getSnapshotIndex() > division.getInfo().getLastAppliedIndex();
   }
 
   /** Without a previous entry, Ratis commits one entry more than it has compared. */

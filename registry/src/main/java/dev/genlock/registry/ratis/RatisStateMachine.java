@@ -32,6 +32,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -116,6 +117,15 @@ final class RatisStateMachine extends BaseStateMachine {
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     endPause();
+  }
+
+  /** After an installation the log is empty, so votes depend on the new snapshot's position. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    if (getLifeCycleState() == LifeCycle.State.PAUSED) {
+      storage.loadLatestSnapshot();
+    }
+    return super.getLatestSnapshot();
   }
 
   /** Permits snapshots again. Ratis needs the pause until it has loaded an installed snapshot. */

@@ -1,11 +1,10 @@
 package dev.genlock.registry.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.genlock.core.image.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ViewGeneration;
@@ -15,6 +14,7 @@ import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.ErasureManager;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -106,7 +106,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("old-cli-backup-loses-rows-after-erasure")
   void catalogOfClusterVersion3IsRefusedAtVersion2() {
     CatalogFixture older = new CatalogFixture() {};
     older.host.resetImage(ClusterVersion.INITIAL);
@@ -115,6 +114,34 @@ class RestoredCatalogTest extends RestoreFixture {
         .assertRefused(
             ErrorCode.CONFLICT, new AdminRequest.BeginRestore("id", exportCatalog(this), 100))
         .contains("cluster upgrade");
+  }
+
+  @Test
+  void catalogOfClusterVersion3IsRefusedFromTheCommandOfRelease2() {
+    var request =
+        new AdminRequest.BeginRestore("id", exportCatalog(this), 0, 100, Map.of(), Map.of(), false);
+
+    target.assertRefused(ErrorCode.CONFLICT, request).contains("release 0.3.0");
+  }
+
+  @Test
+  void catalogCompletesTheErasuresThatTheCommandOfRelease2Saved() {
+    CatalogFixture cluster = new CatalogFixture() {};
+    cluster.host.resetImage(ClusterVersion.INITIAL);
+    cluster.apply(formatSource(SETTINGS));
+    cluster.call(new AdminRequest.Erase(Map.of("restaurant", List.of("1"))));
+    cluster.call(new AdminRequest.UpgradeCluster());
+    cluster.call(new AdminRequest.Erase(Map.of("restaurant", List.of("2"))));
+    byte[] catalog = exportCatalog(cluster);
+    cluster.call(new AdminRequest.Erase(Map.of("restaurant", List.of("3"))));
+    List<Erasure> saved =
+        cluster.call(new AdminRequest.ExportErasures()).records().stream()
+            .map(record -> record.withCoversStoredRows(false))
+            .toList();
+
+    assertThat(CatalogExport.decodeCatalog(catalog).completeErasures(saved))
+        .map(Erasure::coversStoredRows)
+        .containsExactly(false, true, true);
   }
 
   @Test

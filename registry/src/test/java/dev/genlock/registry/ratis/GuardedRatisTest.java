@@ -1,8 +1,5 @@
 package dev.genlock.registry.ratis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.genlock.protocol.transport.EventLoop;
-import java.util.concurrent.CompletableFuture;
 import static dev.genlock.registry.ratis.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.consensus.LogListener;
 import dev.genlock.registry.testing.FreePorts;
 import java.io.IOException;
@@ -19,6 +17,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -126,7 +125,6 @@ class GuardedRatisTest {
 
   /** It would otherwise vote for a candidate that lacks entries which it has acknowledged. */
   @Test
-  @ExpectedToFail("installed-snapshot-shortens-log")
   void logEndsAtAnInstalledSnapshotBeforeThatIsLoaded() throws Exception {
     Voter follower = new Voter(0);
     LogEntryProto voters = createVotersEntry(1, 0, 5);
@@ -148,7 +146,6 @@ class GuardedRatisTest {
 
   /** Ratis would never load the second, and so apply no more entries. */
   @Test
-  @ExpectedToFail("installed-snapshot-shortens-log")
   void secondSnapshotIsRefusedUntilTheFirstIsLoaded() throws Exception {
     Voter follower = new Voter(0);
     LogEntryProto voters = createVotersEntry(1, 0, 5);

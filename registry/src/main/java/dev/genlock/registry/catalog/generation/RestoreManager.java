@@ -5,6 +5,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
@@ -28,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the restore of a backup. Between its beginning and its finish every maintained view is
@@ -48,13 +50,35 @@ public final class RestoreManager {
   /** 1 GiB, which is more than any registry can hold. */
   private static final int MAX_PART_COUNT = 256;
 
-  /** The decoded catalog of a backup that began at {@code timeMicros}. */
+  /**
+   * The decoded catalog of a backup that began at {@code timeMicros}.
+   *
+   * @param version2ErasureIds the records without {@link Erasure#coversStoredRows}; null in the
+   *     export of a cluster below version 3
+   */
   public record BackupCatalog(
       long timeMicros,
       ClusterImage image,
       CatalogState state,
       List<HistoryReply.Entry> history,
-      RetryRecords retryRecords) {}
+      RetryRecords retryRecords,
+      @Nullable List<Long> version2ErasureIds) {
+
+    /** Adds {@link Erasure#coversStoredRows}, which the backup command of release 0.2.0 omits. */
+    public List<Erasure> completeErasures(List<Erasure> records) {
+      if (version2ErasureIds == null) {
+        return records;
+      }
+      Set<Long> ids = Set.copyOf(version2ErasureIds);
+      return records.stream()
+          .map(
+              record ->
+                  record.epoch() <= image.epoch() && ids.contains(record.id())
+                      ? record
+                      : record.withCoversStoredRows(true))
+          .toList();
+    }
+  }
 
   private RestoreManager() {}
 
@@ -134,6 +158,12 @@ public final class RestoreManager {
     }
     checkEmpty(editor);
     BackupCatalog backup = decodeCatalog.apply(joinCatalog(editor, request));
+    if (backup.version2ErasureIds() != null
+        && !(hasRelease3Rules(editor) && request.completesErasures())) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the backup is of cluster version 3; run 'genlock cluster upgrade', and restore it with release 0.3.0 or later");
+    }
     // An earlier restore of this backup has issued numbers too, though not one a second.
     long ageMillis =
         hasRelease3Rules(editor) ? Math.max(0, editor.nowMicros - backup.timeMicros()) / 1000 : 0;

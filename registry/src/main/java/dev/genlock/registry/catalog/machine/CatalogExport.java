@@ -1,6 +1,9 @@
 package dev.genlock.registry.catalog.machine;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.row.Timestamps;
@@ -13,12 +16,17 @@ import dev.genlock.registry.catalog.state.PackedValue;
 import dev.genlock.registry.catalog.state.RetryRecords;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog as a backup holds it: the snapshot, and the image without nodes and rosters. */
 public final class CatalogExport {
   private static final byte FORMAT_VERSION = 2;
 
-  record Content(long timeMicros, ImageDelta image, CatalogSnapshot snapshot) {}
+  record Content(
+      long timeMicros,
+      ImageDelta image,
+      CatalogSnapshot snapshot,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> version2ErasureIds) {}
 
   private CatalogExport() {}
 
@@ -41,7 +49,12 @@ public final class CatalogExport {
     byte[] bytes =
         MessageCodec.encodeVersioned(
             FORMAT_VERSION,
-            PackedValue.pack(new Content(editor.nowMicros, image.toDelta(), snapshot)));
+            PackedValue.pack(
+                new Content(
+                    editor.nowMicros,
+                    image.toDelta(),
+                    snapshot,
+                    listVersion2ErasureIds(editor.image))));
     List<CatalogReply.SourceTable> sources =
         editor.image.sources.getAll().values().stream()
             .map(
@@ -51,6 +64,15 @@ public final class CatalogExport {
             .toList();
     return new CatalogReply(
         clusterId, editor.getEpoch(), Timestamps.toInstant(editor.nowMicros), sources, bytes);
+  }
+
+  private static @Nullable List<Long> listVersion2ErasureIds(ImageEditor image) {
+    return !image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        ? null
+        : image.erasures.getAll().values().stream()
+            .filter(record -> !record.coversStoredRows())
+            .map(Erasure::id)
+            .toList();
   }
 
   public static RestoreManager.BackupCatalog decodeCatalog(byte[] bytes) {
@@ -64,6 +86,7 @@ public final class CatalogExport {
         content.snapshot().history(),
         new RetryRecords(
             content.snapshot().replies(),
-            Objects.requireNonNullElse(content.snapshot().writes(), List.of())));
+            Objects.requireNonNullElse(content.snapshot().writes(), List.of())),
+        content.version2ErasureIds());
   }
 }

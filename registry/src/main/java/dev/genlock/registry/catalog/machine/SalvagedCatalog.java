@@ -56,7 +56,8 @@ public final class SalvagedCatalog {
             image,
             machine.getState(),
             machine.getAllHistory(),
-            machine.getRetryRecords()),
+            machine.getRetryRecords(),
+            null),
         isInTimelines);
   }
 
@@ -120,7 +121,8 @@ public final class SalvagedCatalog {
                 image.erasures()),
             catalog.state(),
             history,
-            catalog.retryRecords()),
+            catalog.retryRecords(),
+            catalog.version2ErasureIds()),
         isInTimelines);
   }
 
