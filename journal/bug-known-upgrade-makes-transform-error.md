@@ -14,6 +14,9 @@
 | A mark on the generations that 0.1.0 created | A manifest carries only the definition, so its training sets would disagree with the store. A cluster that 0.2.0 has upgraded has served the error since. |
 | A cheaper charge for searches | It repairs this example alone, and also changes values of 0.2.0. |
 
+**No rule keeps the values of both releases.** The same definitions were applied to a cluster of each release. `manifest create` wrote identical files, with the id `a0047141233347af944d2b44943c4a9c`. From that file and one row, `training-set` gave `true` with 0.1.0 and `TRANSFORM_ERROR` with 0.2.0. A later release gets the same inputs, and can give only one of these results.
+A mark would keep the served values of a cluster that comes straight from 0.1.0. But they would then differ from the training sets of its shipped manifests, and its generations would again have no bound on time or memory.
+
 The status is explicit, so no wrong value is served.
 
 **Test.** `CostLimitTest.firstDialectKeepsAValueThatWasServedBeforeTheStepLimit`, expected to fail.

@@ -1,0 +1,11 @@
+# Reads of a route that has just moved wait for a registry election (open)
+
+**Found by** an independent tester of the core.
+
+**How it shows.** If the leader is paused within about 10 ms of the reply to `promote VIEW@N`, reads of the moved route take 1.0 to 1.8 s. One failed at its 2 s deadline under load.
+
+**Cause.** Only some store nodes got the new epoch. A client that has learned the new route sends it to nodes that do not know it, and they learn it only from the next leader. The client's test shows this state; the real runs were not traced.
+
+**Why it is open.** Neither option was built. A client that fell back to the earlier route would return the old generation after the new one. A registry that waited for every store node before its reply would only move the window before the reply.
+
+**Test.** `RevocationTest.readOfAMovedRouteContinuesAtNodesThatLackItsEpoch`, expected to fail.
