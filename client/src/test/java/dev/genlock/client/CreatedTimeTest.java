@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CreatedTimeTest extends ClientFixture {
   private SourceWriter openWriter() {
@@ -123,6 +124,24 @@ class CreatedTimeTest extends ClientFixture {
                     List.of(createRow(7, 1)), AdminOptions.DEFAULT.withIdempotencyKey("repair")))
         .hasMessageContaining("new idempotency key");
     assertThat(getNode("a").savedWrites).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("keyed-write-waits-for-election")
+  void keyedWriteContinuesWithoutARegistryLeader() {
+    cluster.clusterVersion = ClusterVersion.RELEASE_0_3;
+    SourceWriter writer = openWriter();
+    cluster.script =
+        body ->
+            body instanceof ClientRequest.Admin
+                ? new ClientReply.Admin(
+                    AdminCodec.encodeFailure(ErrorCode.UNAVAILABLE, "the registry has no leader"))
+                : null;
+    loop.afterExternalSubmit = () -> loop.runForMillis(60_000);
+
+    writer.write(List.of(createRow(7, 1)), AdminOptions.DEFAULT.withIdempotencyKey("first"));
+
+    assertThat(getNode("a").savedWrites).hasSize(1);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistryOutageTest {
   @Test
@@ -19,6 +20,24 @@ class RegistryOutageTest {
       gateway.stopRegistry();
 
       assertThat(gateway.post(path, body).expectSuccess().path("row_count").asInt()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("keyed-write-waits-for-election")
+  void sessionWritesContinueWithoutARegistryLeader(@TempDir Path directory) throws IOException {
+    try (GatewayFixture gateway = new GatewayFixture(directory)) {
+      gateway.applyDefinitions("orders");
+      String path = "/v1/sources/orders/generations/1/writers/job";
+      long token = gateway.post(path + "/open", "{}").expectSuccess().path("token").asLong();
+      String body =
+          "{'token':%d,'rows':[{'shop_id':7,'at':'2020-01-07','seconds':1}]}".formatted(token);
+      gateway.post(path + "/rows", body).expectSuccess();
+
+      gateway.stopRegistry();
+
+      assertThat(gateway.post(path + "/rows", body).expectSuccess().path("row_count").asInt())
+          .isOne();
     }
   }
 }

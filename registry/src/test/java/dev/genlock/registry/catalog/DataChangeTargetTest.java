@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The as-of times that a replace load may have, and the versions that a rollback restores. */
 class DataChangeTargetTest extends DataVersionFixture {
@@ -76,6 +77,17 @@ class DataChangeTargetTest extends DataVersionFixture {
     assertThat(fetchChange(begunEarlier).failure().message()).contains("retention");
     assertRefused(CONFLICT, createReplace(1, getNow().minus(DAY))).contains("retention");
     replace(1, getNow().minus(HOUR.multipliedBy(3)));
+  }
+
+  @Test
+  @ExpectedToFail("old-snapshot-refused-on-unwritten-source")
+  void loadMayPrecedeAnEarlierRetentionIfTheSourceWasNeverWritten() {
+    apply(formatSource(SETTINGS + ", retention: 3h"));
+    apply(formatSource(SETTINGS + ", retention: 30d"));
+
+    replace(1, getNow().minus(DAY));
+
+    assertThat(findSource(1).expiredBeforeMicros()).isNull();
   }
 
   @Test

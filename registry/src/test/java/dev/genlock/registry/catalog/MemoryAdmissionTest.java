@@ -244,4 +244,26 @@ class MemoryAdmissionTest extends DataVersionFixture {
 
     assertThat(getServedNumber(1)).isZero();
   }
+
+  @Test
+  @ExpectedToFail("merge-load-drops-replace-reservation")
+  void mergeLoadKeepsTheReservationOfAReplaceLoad() {
+    call(
+        new AdminRequest.BeginReplace(
+            "stats",
+            1,
+            getNow(),
+            null,
+            200_000,
+            200_000L * TEXT_BYTES,
+            null,
+            List.of(),
+            createSample(10)));
+
+    call(createLoad(10));
+    call(new AdminRequest.SealLoad("stats", 1, 0, 0, null, null, false));
+
+    assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
+    assertRefused(INSUFFICIENT_MEMORY, createLoad(200_000));
+  }
 }

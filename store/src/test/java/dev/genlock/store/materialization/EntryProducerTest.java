@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryProducerTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -448,6 +449,18 @@ class EntryProducerTest {
     shard.runUntilIdle();
 
     assertThat(load.supersededRows.stream()).containsExactly(2, 3, block.getRowCount() + 2);
+  }
+
+  @Test
+  @ExpectedToFail("load-ties-with-delete")
+  void loadedRowThatLosesToADeleteWithEqualTimesIsReportedAsTied() {
+    shard.createdMicros = 5;
+    shard.write(Write.Kind.MERGE, 0, new ShardFixture.Row(1, 900, null));
+    shard.createdMicros = 5;
+
+    Result load = shard.write(Write.Kind.MERGE, 0, new ShardFixture.Row(1, 900, 1.0));
+
+    assertThat(load.supersededRows.stream()).containsExactly(0, 1);
   }
 
   private Result submitText(int length) {

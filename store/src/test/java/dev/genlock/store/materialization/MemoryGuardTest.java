@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
   private static final long STORED_KEY = 1;
@@ -80,6 +81,25 @@ class MemoryGuardTest {
     assertThat(shard.memory.getUsedBytes()).isGreaterThan(fullBytes * 13 / 10);
     assertThat(shard.memory.getUsedBytes() - shard.memory.estimateReclaimableBytes())
         .isBetween(fullBytes * 9 / 10, fullBytes);
+  }
+
+  /** The table fills 85% of the memory, as it may once a failed backfill's column is removed. */
+  @Test
+  @ExpectedToFail("failed-backfill-refuses-large-streams")
+  void largeSourceGetsNewKeysDuringACompaction() {
+    RowTable table = shard.memory.createTable(1);
+    long limitBytes = writeRowsAndMeasurePeak(table, 900) * 100 / 85;
+    sourcePercent = 85;
+
+    table.requestCompaction();
+    for (int step = 0; step < 40; step++) {
+      shard.memory.reclaim();
+      reclaimablePercent = 100 * shard.memory.estimateReclaimableBytes() / limitBytes;
+      long usedPercent = 100 * shard.memory.getUsedBytes() / limitBytes;
+      assertThat(isAccepted(usedPercent, WriteKind.PUSH, NEW_KEY, false))
+          .as("at %d%%", usedPercent)
+          .isTrue();
+    }
   }
 
   private boolean isAccepted(long usedPercent, WriteKind kind, long key, boolean isDelete) {
