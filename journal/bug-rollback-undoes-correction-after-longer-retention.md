@@ -12,6 +12,4 @@
 
 **Cost.** None.
 
-**Rerun.** The original script no longer reaches its trigger. It first loads a snapshot from before the earlier retention's floor, which
-[is now refused](bug-snapshot-after-longer-retention-revives-deleted-rows.md). The source had never been written, so that refusal is needless, but the registry does not record whether a write has expired.
-A copy of the script without that load corrects the same keys below the floor, and passes with and without its control.
+**Rerun.** The original script was [refused for a while](bug-old-snapshot-refused-on-unwritten-source.md). A copy without its first load passes with and without its control.

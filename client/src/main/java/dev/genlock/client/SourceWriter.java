@@ -6,6 +6,7 @@ import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
@@ -339,10 +340,22 @@ public final class SourceWriter {
       throw e.withContext("rows[" + block.getRowCount() + "]");
     }
     idleEncoders.add(encoder);
+    checkRowSizes(block);
     byte[] encoded = block.toByteArray();
     dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
     RowBlockWriter lastRows = block.getRowCount() > 1 ? RowTies.removeEarlierRows(block) : block;
     return lastRows.getRowCount() == block.getRowCount() ? encoded : lastRows.toByteArray();
+  }
+
+  private void checkRowSizes(RowBlockWriter block) {
+    RowBlockReader row = block.createReader();
+    for (int index = 0; row.next(); index++) {
+      try {
+        source.checkRowSize(row.getKeyLength(), row.getRowLength());
+      } catch (GenlockException e) {
+        throw e.withContext("rows[" + index + "]");
+      }
+    }
   }
 
   private static boolean hasCreatedTime(Map<String, ?> row) {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistryOutageTest {
   @Test
@@ -24,7 +23,6 @@ class RegistryOutageTest {
   }
 
   @Test
-  @ExpectedToFail("keyed-write-waits-for-election")
   void sessionWritesContinueWithoutARegistryLeader(@TempDir Path directory) throws IOException {
     try (GatewayFixture gateway = new GatewayFixture(directory)) {
       gateway.applyDefinitions("orders");

@@ -10,13 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FedRowLimitTest extends SourceClusterFixture {
   private static final int FED_COUNT = 9;
 
   @Test
-  @ExpectedToFail("fed-copies-exceed-row-limit")
   void rowWhoseCopiesExceedTheLimitRefusesTheWholeWrite() {
     startCluster(3);
     StringBuilder columns = new StringBuilder("{name: text, type: string}");

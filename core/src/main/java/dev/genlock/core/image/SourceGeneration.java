@@ -2,6 +2,10 @@ package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.DerivedColumns;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTrailer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +95,28 @@ public record SourceGeneration(
    */
   public long getRemovalFloorMicros(long nowMicros) {
     return getRetentionFloorMicros(nowMicros - LeaseTimes.FENCE_NANOS / 1000);
+  }
+
+  /**
+   * Refuses a row that may not fit into one log entry with its copies, none of which is longer. A
+   * writer checks all its rows first, because a primary can refuse only its own.
+   */
+  public void checkRowSize(int keyLength, int rowLength) {
+    int maxBytes =
+        DerivedColumns.MAX_RECORD_SIZE / (1 + projectionIds.size())
+            - RowBlockWriter.ENTRY_HEADER_SIZE
+            - RowTrailer.SIZE
+            - Integer.BYTES;
+    if (keyLength + rowLength > maxBytes) {
+      throw GenlockException.limitExceeded(
+          "the row and its key have %d bytes; the limit is %d, because %s@%d feeds %d older generations; retire some and open the writer again"
+              .formatted(
+                  keyLength + rowLength,
+                  maxBytes,
+                  definition.name(),
+                  number,
+                  projectionIds.size()));
+    }
   }
 
   public DataVersion getServedVersion() {
@@ -220,6 +246,21 @@ public record SourceGeneration(
         writerTokens,
         versions,
         expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros),
+        restoring,
+        openCorrections);
+  }
+
+  public SourceGeneration withoutExpiredBeforeMicros() {
+    return new SourceGeneration(
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        dataVersions,
+        null,
         restoring,
         openCorrections);
   }

@@ -18,6 +18,9 @@ public final class RowOrder {
       byte[] a, int aOffset, int aLength, byte[] b, int bOffset, int bLength) {
     int order = compareHeaders(a, aOffset, aLength, b, bOffset, bLength);
     if (order == 0) {
+      order = Boolean.compare(RowHeader.isTombstone(a, aOffset), RowHeader.isTombstone(b, bOffset));
+    }
+    if (order == 0) {
       int valueOffset = RowHeader.FLAGS_OFFSET + 1;
       order =
           Arrays.compareUnsigned(
@@ -31,7 +34,7 @@ public final class RowOrder {
     return order;
   }
 
-  /** Like {@link #compare}, but without the last step, which compares the values as bytes. */
+  /** Like {@link #compare}, but without the tiebreaks by the tombstone flag and by bytes. */
   public static int compareHeaders(
       byte[] a, int aOffset, int aLength, byte[] b, int bOffset, int bLength) {
     int order =
@@ -52,9 +55,6 @@ public final class RowOrder {
           Long.compare(
               RowHeader.getCreatedTimeMicros(a, aOffset),
               RowHeader.getCreatedTimeMicros(b, bOffset));
-    }
-    if (order == 0) {
-      order = Boolean.compare(RowHeader.isTombstone(a, aOffset), RowHeader.isTombstone(b, bOffset));
     }
     return order;
   }

@@ -114,11 +114,7 @@ public final class SourceRoutes {
       client.requireEpoch(change.epoch());
       identity = ClientRequest.Writer.ofReplaceLoad(change.changeId());
     }
-    // A session's rows need the newest epoch, at which the primary knows every later session.
-    SourceWriter writer =
-        kind == ClientRequest.WriteKind.SESSION
-            ? client.openWriter(source.name(), source.number(), body.revision())
-            : writers.getWriter(source, body.revision());
+    SourceWriter writer = writers.getWriter(source, body.revision());
     return body.overwrite()
         ? writer.overwrite(rows, options)
         : writer.write(rows, new WriteMode(kind, identity), options);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockEncoder implements RowConsumer {
   private static final int BLOCK_BYTES = 512 << 10;
 
-  private final int tableId;
+  private final SourceGeneration source;
   private final SourceFields fields;
   private final long loadTimeMicros;
   private final Consumer<RowBlockWriter> blockConsumer;
@@ -34,7 +34,7 @@ final class BlockEncoder implements RowConsumer {
     this.fields = fields;
     this.loadTimeMicros = loadTimeMicros;
     this.blockConsumer = blockConsumer;
-    tableId = source.id();
+    this.source = source;
     keyCodec = KeyCodec.of(source.definition().entities());
     writer = new RowWriter(RowLayout.of(source.definition()));
     keyParts = new Object[fields.getKeyCount()];
@@ -76,7 +76,8 @@ final class BlockEncoder implements RowConsumer {
   }
 
   private void appendRow(byte[] key, int rowLength) {
-    block.append(tableId, key, 0, key.length, writer.getBuffer(), 0, rowLength);
+    source.checkRowSize(key.length, rowLength);
+    block.append(source.id(), key, 0, key.length, writer.getBuffer(), 0, rowLength);
     if (block.size() >= BLOCK_BYTES) {
       flush();
     }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The as-of times that a replace load may have, and the versions that a rollback restores. */
 class DataChangeTargetTest extends DataVersionFixture {
@@ -69,6 +68,7 @@ class DataChangeTargetTest extends DataVersionFixture {
   @Test
   void loadFailsIfAnEarlierRetentionRemovedTheWritesSinceItsAsOfTime() {
     apply(formatSource(SETTINGS + ", retention: 3h"));
+    saveRow(1, getNow().minus(HOUR.multipliedBy(3)));
     DataChangeReply begunEarlier = stageReplace(1, getNow().minus(DAY));
     apply(formatSource(SETTINGS + ", retention: 30d"));
     reportAllShards();
@@ -80,7 +80,6 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("old-snapshot-refused-on-unwritten-source")
   void loadMayPrecedeAnEarlierRetentionIfTheSourceWasNeverWritten() {
     apply(formatSource(SETTINGS + ", retention: 3h"));
     apply(formatSource(SETTINGS + ", retention: 30d"));
@@ -88,6 +87,18 @@ class DataChangeTargetTest extends DataVersionFixture {
     replace(1, getNow().minus(DAY));
 
     assertThat(findSource(1).expiredBeforeMicros()).isNull();
+  }
+
+  @Test
+  void writeOfAFeederKeepsTheFloorOfAnEarlierRetention() {
+    apply(formatSource(SETTINGS + ", retention: 3h"));
+    apply(formatSource(SETTINGS + ", retention: 30d"));
+    apply(formatSource(SETTINGS + ", retention: 30d", "wider"));
+    saveRow(2, getNow());
+
+    assertRefused(CONFLICT, createReplace(1, getNow().minus(DAY))).contains("retention");
+    call(new AdminRequest.RetireSource("stats", 2, true));
+    assertRefused(CONFLICT, createReplace(1, getNow().minus(DAY))).contains("retention");
   }
 
   @Test

@@ -21,7 +21,6 @@ import dev.genlock.protocol.control.RowSample;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {
@@ -246,7 +245,6 @@ class MemoryAdmissionTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("merge-load-drops-replace-reservation")
   void mergeLoadKeepsTheReservationOfAReplaceLoad() {
     call(
         new AdminRequest.BeginReplace(

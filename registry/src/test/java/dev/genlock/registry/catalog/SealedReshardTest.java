@@ -8,12 +8,10 @@ import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.ViewGeneration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealedReshardTest extends DataVersionFixture {
   /** The new shards may have reported that they are ready before they knew the view. */
   @Test
-  @ExpectedToFail("view-ready-before-new-shards")
   void viewThatIsAppliedAfterTheSealWaitsForTheNewShards() {
     apply(formatSource("initial_load: none, max_lag: never"));
     Keyspace keyspace = host.getImage().keyspaces().get(findSource(1).keyspaceId());

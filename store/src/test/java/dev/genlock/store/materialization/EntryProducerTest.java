@@ -30,7 +30,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryProducerTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -452,7 +451,6 @@ class EntryProducerTest {
   }
 
   @Test
-  @ExpectedToFail("load-ties-with-delete")
   void loadedRowThatLosesToADeleteWithEqualTimesIsReportedAsTied() {
     shard.createdMicros = 5;
     shard.write(Write.Kind.MERGE, 0, new ShardFixture.Row(1, 900, null));

@@ -118,7 +118,7 @@ final class MemoryAdmission {
             newFraction -> {
               // Without a sample, only the keys beyond the stored number are known to be new.
               long newKeyCount = rows.isEmpty() ? 0 : Math.round(newFraction * request.rowCount());
-              return measureLoad(source, rows, request.rowCount(), request.byteCount())
+              return measureLoad(source, rows, request.rowCount(), request.byteCount(), false)
                   .thenApply(report -> reserveMerge(request, newKeyCount, report, dryRun));
             });
   }
@@ -135,9 +135,9 @@ final class MemoryAdmission {
     memory.checkFits("the load of " + editor.getSourceName(source.id()));
     if (!dryRun) {
       ledger.reserveForLoad(
-          new GenerationName(request.source(), request.generation()),
-          memory.getRequiredBytesByNode(),
-          false);
+          new MemoryLedger.LoadId(
+              new GenerationName(request.source(), request.generation()), false),
+          memory.getRequiredBytesByNode());
     }
     return new BeginLoadReply(
         editor.getEpoch(),
@@ -152,8 +152,8 @@ final class MemoryAdmission {
         leader.createEditor().getSource(request.source(), request.generation());
     return request instanceof AdminRequest.BeginReplace load
         ? measureLoad(
-            source, parseSample(source, load.sampleRows()), load.rowCount(), load.byteCount())
-        : measureLoad(source, List.of(), 0, 0);
+            source, parseSample(source, load.sampleRows()), load.rowCount(), load.byteCount(), true)
+        : measureLoad(source, List.of(), 0, 0, true);
   }
 
   /**
@@ -165,16 +165,19 @@ final class MemoryAdmission {
     SourceManager.getFedIds(editor.getSource(request.source(), request.generation()))
         .forEach(fedId -> keyCounts.put(fedId, request.rowCount()));
     ledger.reserveForLoad(
-        new GenerationName(request.source(), request.generation()),
-        new MemoryEstimator(editor, report).addKeys(keyCounts).getRequiredBytesByNode(),
-        true);
+        new MemoryLedger.LoadId(new GenerationName(request.source(), request.generation()), true),
+        new MemoryEstimator(editor, report).addKeys(keyCounts).getRequiredBytesByNode());
   }
 
   /**
    * Measures a source, its projections and their views, on stored rows if {@code rows} is empty.
    */
   private CompletableFuture<MemoryReport> measureLoad(
-      SourceGeneration source, List<RowMeasurer.Row> rows, long rowCount, long byteCount) {
+      SourceGeneration source,
+      List<RowMeasurer.Row> rows,
+      long rowCount,
+      long byteCount,
+      boolean staged) {
     CatalogEditor editor = leader.createEditor();
     List<Integer> fedIds = SourceManager.getFedIds(source);
     Map<String, ViewDefinition> views = new TreeMap<>();
@@ -204,7 +207,9 @@ final class MemoryAdmission {
                 }
               }
               return ledger.createReport(
-                  rowBytes, new GenerationName(source.definition().name(), source.number()));
+                  rowBytes,
+                  new MemoryLedger.LoadId(
+                      new GenerationName(source.definition().name(), source.number()), staged));
             });
   }
 

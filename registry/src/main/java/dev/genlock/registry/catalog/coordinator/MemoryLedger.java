@@ -40,15 +40,21 @@ final class MemoryLedger {
     final Map<String, Long> remainingBytes = new TreeMap<>();
     Map<String, Long> usedBytes = Map.of();
     long activeNanos;
-    boolean staged;
   }
+
+  /**
+   * A generation's merge load and its replace load can run together, so each has a reservation.
+   *
+   * @param staged whether the reservation ends with the source's staged data version
+   */
+  record LoadId(GenerationName source, boolean staged) {}
 
   private final Leader leader;
   private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
   private final Map<Integer, Double> sourceRowBytes = new HashMap<>();
   private final SortedMap<Integer, Long> backfilledRowCounts = new TreeMap<>();
   private final Map<String, Measurement> viewMeasurements = new HashMap<>();
-  private final Map<GenerationName, Reservation> reservationsBySource = new TreeMap<>();
+  private final Map<LoadId, Reservation> reservationsByLoad = new HashMap<>();
 
   MemoryLedger(Leader leader) {
     this.leader = leader;
@@ -84,25 +90,24 @@ final class MemoryLedger {
     return rowCounts.getOrDefault(sourceId, 0L);
   }
 
-  /**
-   * Reserves memory for a load, in place of the generation's earlier reservation.
-   *
-   * @param staged whether the reservation ends with the source's staged data version
-   */
-  void reserveForLoad(GenerationName source, Map<String, Long> bytesByNode, boolean staged) {
+  /** Reserves memory for a load, in place of its earlier reservation. */
+  void reserveForLoad(LoadId load, Map<String, Long> bytesByNode) {
     Reservation reservation = new Reservation();
     reservation.remainingBytes.putAll(bytesByNode);
     reservation.usedBytes = getUsedBytes(leader.host.describeNodes());
     reservation.activeNanos = leader.host.getLoop().getNanoTime();
-    reservation.staged = staged;
-    reservationsBySource.put(source, reservation);
+    reservationsByLoad.put(load, reservation);
   }
 
   void releaseLoad(String source, int generation) {
     // A refused seal may have any name and number.
-    reservationsBySource
+    reservationsByLoad
         .keySet()
-        .removeIf(name -> name.name().equals(source) && name.number() == generation);
+        .removeIf(
+            load ->
+                !load.staged
+                    && load.source.name().equals(source)
+                    && load.source.number() == generation);
   }
 
   /** Returns what backfills and loads have reserved on each node and not filled yet. */
@@ -124,17 +129,17 @@ final class MemoryLedger {
    * Returns the report for one command.
    *
    * @param rowBytes the sizes that were measured for it
-   * @param loadedSource the source whose reservation the command replaces, or null
+   * @param replacedLoad the load whose reservation the command replaces, or null
    */
-  MemoryReport createReport(Map<String, Double> rowBytes, @Nullable GenerationName loadedSource) {
+  MemoryReport createReport(Map<String, Double> rowBytes, @Nullable LoadId replacedLoad) {
     return createReport(
-        leader.host.describeNodes(), rowBytes, loadedSource, leader.host.getReshardReservedBytes());
+        leader.host.describeNodes(), rowBytes, replacedLoad, leader.host.getReshardReservedBytes());
   }
 
   private MemoryReport createReport(
       NodesReply nodes,
       Map<String, Double> measuredRowBytes,
-      @Nullable GenerationName loadedSource,
+      @Nullable LoadId replacedLoad,
       Map<String, Long> reshardBytes) {
     removeEndedWork();
     updateReservations(getUsedBytes(nodes));
@@ -144,9 +149,9 @@ final class MemoryLedger {
         freeBytes.put(node.id(), getFreeBytes(node) - reshardBytes.getOrDefault(node.id(), 0L));
       }
     }
-    reservationsBySource.forEach(
-        (source, reservation) -> {
-          if (!source.equals(loadedSource)) {
+    reservationsByLoad.forEach(
+        (load, reservation) -> {
+          if (!load.equals(replacedLoad)) {
             freeBytes.replaceAll(
                 (id, bytes) -> bytes - reservation.remainingBytes.getOrDefault(id, 0L));
           }
@@ -194,26 +199,26 @@ final class MemoryLedger {
    */
   private void updateReservations(Map<String, Long> usedBytes) {
     long nowNanos = leader.host.getLoop().getNanoTime();
-    for (Reservation reservation : reservationsBySource.values()) {
+    for (Reservation reservation : reservationsByLoad.values()) {
       for (Map.Entry<String, Long> remaining : reservation.remainingBytes.entrySet()) {
         long growth =
             usedBytes.getOrDefault(remaining.getKey(), 0L)
                 - reservation.usedBytes.getOrDefault(remaining.getKey(), Long.MAX_VALUE);
         if (growth > 0 && remaining.getValue() > 0) {
           remaining.setValue(
-              Math.max(0, remaining.getValue() - growth / reservationsBySource.size()));
+              Math.max(0, remaining.getValue() - growth / reservationsByLoad.size()));
           reservation.activeNanos = nowNanos;
         }
       }
       reservation.usedBytes = usedBytes;
     }
     CatalogEditor editor = leader.createEditor();
-    reservationsBySource
+    reservationsByLoad
         .entrySet()
         .removeIf(
             entry ->
-                entry.getValue().staged
-                    ? editor.getDataHistory(entry.getKey().name()).pending() == null
+                entry.getKey().staged
+                    ? editor.getDataHistory(entry.getKey().source.name()).pending() == null
                     : nowNanos - entry.getValue().activeNanos > IDLE_LOAD_TIMEOUT_NANOS);
   }
 

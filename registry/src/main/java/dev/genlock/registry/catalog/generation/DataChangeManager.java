@@ -16,6 +16,7 @@ import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
+import dev.genlock.registry.catalog.state.Evidence;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ public final class DataChangeManager {
       CatalogEditor editor,
       AdminRequest.BeginDataChange request,
       AdminOptions options,
-      MemoryReport report) {
+      MemoryReport report,
+      Evidence evidence) {
     String caller = options.caller();
     SourceGeneration source = editor.getSource(request.source(), request.generation());
     DataChange earlier = editor.getDataHistory(request.source()).pending();
@@ -72,6 +74,7 @@ public final class DataChangeManager {
               "%s started a newer %s of %s"
                   .formatted(caller, kind, editor.getSourceName(source.id()))));
     }
+    RetentionRules.clearUnusedFloors(editor, request.source(), evidence);
     DataChange change =
         switch (request) {
           case AdminRequest.BeginReplace replace ->

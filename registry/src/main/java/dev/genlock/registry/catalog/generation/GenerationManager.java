@@ -3,7 +3,10 @@ package dev.genlock.registry.catalog.generation;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -36,14 +39,21 @@ public final class GenerationManager {
       if (view != null
           && view.state() == GenerationState.BACKFILLING
           && view.backfillEpoch() == report.backfillEpoch()
-          && new HashSet<>(report.shardIds())
-              .containsAll(
-                  Objects.requireNonNull(editor.image.keyspaces.find(view.keyspaceId()))
-                      .shardIds())) {
+          && coversKeyspace(editor, report, view.keyspaceId())) {
         editor.backfilledEpochs = editor.backfilledEpochs.plus(view.id(), view.backfillEpoch());
       }
     }
     markWaitingViewsReady(editor);
+  }
+
+  /** A sealed reshard may switch to shards that reported as ready before they knew the view. */
+  private static boolean coversKeyspace(
+      CatalogEditor editor, NodeMessage.CompletedBackfill report, int keyspaceId) {
+    Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId));
+    Reshard reshard = keyspace.reshard();
+    boolean isSealed = reshard != null && reshard.phase() == Reshard.Phase.SEALED;
+    return new HashSet<>(report.shardIds()).containsAll(keyspace.shardIds())
+        && !(isSealed && editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3));
   }
 
   /** Marks the backfilled generations READY whose sources are complete and restored. */

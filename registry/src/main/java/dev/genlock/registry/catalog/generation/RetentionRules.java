@@ -6,8 +6,10 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +57,32 @@ final class RetentionRules {
             || progress.newestEventMicros() != SourceProgress.NONE)) {
       editor.editProgress(redefined.id(), edited -> edited.recordRetentionChange(editor.nowMicros));
     }
+  }
+
+  /**
+   * Removes the floors of earlier retentions if no generation of the source has ever had a write,
+   * so that they cannot have removed one.
+   */
+  static void clearUnusedFloors(CatalogEditor editor, String sourceName, Evidence evidence) {
+    List<Integer> sourceIds = editor.sources.getUnretiredIds(sourceName);
+    // The writes of a retired generation, which may have fed the others, are unknown.
+    if (sourceIds.size() != editor.sources.getLastNumber(sourceName)
+        || !sourceIds.stream().allMatch(id -> isUnwritten(editor, id, evidence))) {
+      return;
+    }
+    for (int sourceId : sourceIds) {
+      SourceGeneration source = editor.getSource(sourceId);
+      if (source.expiredBeforeMicros() != null) {
+        editor.image.sources.put(source.withoutExpiredBeforeMicros());
+      }
+    }
+  }
+
+  private static boolean isUnwritten(CatalogEditor editor, int sourceId, Evidence evidence) {
+    Deliveries deliveries = editor.getProgress(sourceId).deliveries();
+    return deliveries != null
+        && deliveries.directWriteMicros() == SourceProgress.NONE
+        && evidence.sources().stream().anyMatch(report -> report.sourceId() == sourceId);
   }
 
   /** Refuses an unretired view generation that would serve rows which its source has removed. */

@@ -257,7 +257,7 @@ public final class CatalogStateMachine {
       }
       case Command.StageDataChange stage -> {
         return DataChangeManager.beginChange(
-            editor, stage.request(), command.options(), stage.memory());
+            editor, stage.request(), command.options(), stage.memory(), command.evidence());
       }
       case Command.AdvanceDataChange advance ->
           DataSwitcher.advanceChange(editor, advance.reports(), command.evidence());

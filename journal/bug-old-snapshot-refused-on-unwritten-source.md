@@ -1,0 +1,13 @@
+# An old snapshot was refused for a source that had never been written
+
+**Found by** the developers, when they reran [rollback-undoes-correction-after-longer-retention](bug-rollback-undoes-correction-after-longer-retention.md).
+
+**Symptom.** After a longer retention, the first load of a source was refused because "an earlier retention removed" writes.
+
+**Cause.** The floor was kept whether or not the source had had a write.
+
+**Fix.** The start of a replace load removes the floor if all shards report that no generation of the source has had one.
+
+**Test.** `DataChangeTargetTest.loadMayPrecedeAnEarlierRetentionIfTheSourceWasNeverWritten` and `writeOfAFeederKeepsTheFloorOfAnEarlierRetention`. The test of the refusal used an unwritten source, and now writes a row first.
+
+**Cost.** A source from before cluster version 3, a restored one, and one with a retired generation count as written. A first write below the floor that races with the start of the load is still ignored, and counted as superseded.
