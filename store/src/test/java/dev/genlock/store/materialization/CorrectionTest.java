@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorrectionTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -262,6 +263,19 @@ class CorrectionTest {
     shard.nowSeconds = 1350;
     shard.sweepExpiredRows();
     assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("erasure-import-undoes-correction")
+  void importedErasureLeavesACorrectedRowSuperseded() {
+    shard.push(new Row(1, 990, -1.0));
+    shard.overwrite(new Row(1, 800, 1.0));
+    shard.addErasure(1, 900_000_000, true);
+    shard.runUntilIdle();
+
+    shard.push(new Row(1, 990, -1.0));
+
+    assertThat(shard.read(1)).isIn(null, 1.0);
   }
 
   @Test
