@@ -6,7 +6,7 @@
 
 **Cause.** The floor was kept whether or not the source had had a write.
 
-**Fix.** The start of a replace load removes the floor if all shards report that no generation of the source has had one.
+**Fix.** The start of a source's first replace load removes the floor if all shards report that no generation of the source has had one.
 
 **Test.** `DataChangeTargetTest.loadMayPrecedeAnEarlierRetentionIfTheSourceWasNeverWritten` and `writeOfAFeederKeepsTheFloorOfAnEarlierRetention`. The test of the refusal used an unwritten source, and now writes a row first.
 

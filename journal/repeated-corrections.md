@@ -29,6 +29,8 @@ The store records the missing fact, and no longer knows whether a request is a r
 `RepeatedCorrectionTest` gives one shard each correction at once, and another late, split and repeated, among replays and writes with random created times. Both must serve the same rows.
 `RowModelTest` adds delayed and overlapping corrections to future rows, data versions and erasures. Both passed 5,000 seeds. The mutations `correction-later-write` and `correction-later-replay` remove the two halves of the rule.
 
+On real processes, a correction of 80 keys was refused for future rows. Its repeat kept 20 later rows, and replaced 20 replayed rows and 40 that had been created in the future.
+
 ## Cost
 
 A correction takes three registry commits instead of two, and two of them change the source's entry in the image. While a correction is open, each written row of its source takes 32 bytes more until it is written again.

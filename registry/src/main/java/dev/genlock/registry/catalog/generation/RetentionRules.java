@@ -67,6 +67,7 @@ final class RetentionRules {
     List<Integer> sourceIds = editor.sources.getUnretiredIds(sourceName);
     // The writes of a retired generation, which may have fed the others, are unknown.
     if (sourceIds.size() != editor.sources.getLastNumber(sourceName)
+        || editor.getDataHistory(sourceName).lastNumber() > 0
         || !sourceIds.stream().allMatch(id -> isUnwritten(editor, id, evidence))) {
       return;
     }
