@@ -7,6 +7,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.simulator.machine.SimulatedHost;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,22 @@ class LastingFaultTest extends SourceClusterFixture {
     startCluster(3);
     cluster.consensus.hangDisk(cluster.consensus.findLeaderHost());
     runForMillis(4000);
+    assertWritesSucceedWithin(1000);
+  }
+
+  /** The leader keeps asking the store nodes about the purge, which needs no commit. */
+  @Test
+  @ExpectedToFail("pending-erasure-keeps-hung-leader")
+  void registryLeaderWhoseDiskHangsDuringAnErasureIsReplaced() {
+    startCluster(4);
+    getStore(4).getHost().stopProcess(false);
+    runForMillis(3000);
+    callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("1"))));
+    runForMillis(5000);
+
+    cluster.consensus.hangDisk(cluster.consensus.findLeaderHost());
+    runForMillis(4000);
+
     assertWritesSucceedWithin(1000);
   }
 
