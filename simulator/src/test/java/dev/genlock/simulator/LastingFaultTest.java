@@ -46,7 +46,6 @@ class LastingFaultTest extends SourceClusterFixture {
 
   /** The leader keeps asking the store nodes about the purge, which needs no commit. */
   @Test
-  @ExpectedToFail("pending-erasure-keeps-hung-leader")
   void registryLeaderWhoseDiskHangsDuringAnErasureIsReplaced() {
     startCluster(4);
     getStore(4).getHost().stopProcess(false);

@@ -137,11 +137,12 @@ final class RegistryConnections {
             Stream.concat(addresses.stream(), voters.addresses().stream()).distinct().toList();
         return;
       }
-      // A node gives these answers even if it cannot lead.
+      // A node sends these messages even if it cannot lead.
       waiting &=
           message instanceof RegistryMessage.WitnessGrant
               || message instanceof RegistryMessage.ClockReply
-              || message instanceof RegistryMessage.WallTimeQuery;
+              || message instanceof RegistryMessage.WallTimeQuery
+              || message instanceof RegistryMessage.StatusRequest;
       if (!(message instanceof RegistryMessage.NotLeader redirection)) {
         if (message instanceof RegistryMessage.LeaseGrant
             || message instanceof RegistryMessage.Registered) {
