@@ -1,5 +1,6 @@
 package dev.genlock.registry.ratis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
@@ -68,8 +69,32 @@ class RestartGateTest {
   }
 
   private static MemberReport createReport(int port, LogPosition position, boolean leading) {
-    List<Member> self = List.of(new Member(new Address("peer", port), 1, "disk"));
-    return new MemberReport(self.getFirst(), List.of(), self, self, position, leading);
+    return createReport(port, position, leading, 5);
+  }
+
+  private static MemberReport createReport(
+      int port, LogPosition position, boolean leading, int voterCount) {
+    List<Member> voters =
+        IntStream.range(0, voterCount)
+            .mapToObj(index -> new Member(new Address("peer", index), 1, "disk"))
+            .toList();
+    return new MemberReport(voters.get(port), List.of(), voters, voters, position, leading);
+  }
+
+  /** Such a node lists itself even while its own gate is closed. */
+  @Test
+  @ExpectedToFail("two-copies-from-before-growth-lose-generation")
+  void oneOfFiveDoesNotCountADiskFromBeforeTheGrowth() {
+    LogPosition position = new LogPosition(1, 1, 40);
+    List<MemberReport> reports =
+        List.of(
+            createReport(0, position, false, 3),
+            createReport(1, position),
+            createReport(2, position, true));
+
+    gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
+
+    assertThat(gate.isOpen()).isFalse();
   }
 
   /** A silent leader counts what the previous process acknowledged for its whole term. */
