@@ -67,3 +67,21 @@ probably because of retired generations and manifests. That seed also had one re
 All four runs then ended after 30 minutes at d1e98a62 without a process exit or a wrong value, and all four failed. Seeds 13, 14, 16 and 17 had 5, 8, 12 and 7 bystander calls above 1 s. The longest took 1.27, 1.52, 2.93 and 1.68 s,
 and all but one were writes. Both bystanders were mostly slow in the same second, which points to the registry's loop or a collection. Tables also reached 371 MB of a limit of 268 MB on one store,
 probably because a compaction holds both copies of a table and reserves nothing.
+
+## At cluster version 3
+
+Seed 13 ran for 15 minutes on three cores of a machine with a load average above 100. Bystanders waited up to 13.8 s, from three causes that the fixes since 0.2.0 had added:
+[a quadratic checkpoint](bug-skipped-partitions-stall-registry.md), [a manifest decoded for each deployment](bug-mass-promotion-stalls-registry.md) and [one large write](bug-large-write-refuses-small-writes.md).
+
+After their fixes, each seed ran for 500 s on the same cores. All four still failed `--max-latency 1`, and nothing else.
+
+| Seed | Calls above 1 s | Slowest |
+|---|---|---|
+| 13 | 4 of 15,092 | 1.58 s |
+| 14 | 9 of 14,636 | 1.74 s |
+| 16 | 7 of 14,130 | 1.85 s |
+| 17 | 15 of 11,252 | 4.96 s, in the run's first seconds; then 1.61 s |
+
+None of these calls was refused first. The recordings of seeds 13, 16 and 17 show no command that held the registry's loop for a second. Whether the load of the machine explains the rest is unknown; the runs need repeating on an idle one.
+
+The erase scenario drops erasures after its checks again, so that its apply meets the erasures of earlier episodes.

@@ -49,13 +49,13 @@ final class RestartGate {
     LogPosition highest =
         reports.stream().map(MemberReport::position).reduce(LogPosition.EMPTY, LogPosition::merge);
     Set<Address> silent = new HashSet<>(otherVoters);
+    int voterCount = otherVoters.size() + 1;
     List<MemberReport> intact = new ArrayList<>();
     for (MemberReport report : reports) {
-      if (silent.remove(report.member().address()) && report.voters().contains(report.member())) {
+      if (silent.remove(report.member().address()) && isIntact(report, voterCount)) {
         intact.add(report);
       }
     }
-    int voterCount = otherVoters.size() + 1;
     int requiredCount = voterCount - (voterCount / 2 + 1) + 1;
     if (silent.isEmpty()) {
       floor = highest;
@@ -85,9 +85,19 @@ final class RestartGate {
    * opens.
    */
   List<Member> filterReportedVoters(Member self, List<Member> voters) {
-    return isOpen() || (voters.size() - 1) / 2 <= 1
+    return isOpen() || !toleratesTwoOldDisks(voters.size())
         ? voters
         : voters.stream().filter(voter -> !voter.equals(self)).toList();
+  }
+
+  /** A disk from before the group had grown does not know that it must omit itself. */
+  private static boolean isIntact(MemberReport report, int voterCount) {
+    return report.voters().contains(report.member())
+        && (!toleratesTwoOldDisks(voterCount) || toleratesTwoOldDisks(report.voters().size()));
+  }
+
+  private static boolean toleratesTwoOldDisks(int voterCount) {
+    return (voterCount - 1) / 2 >= 2;
   }
 
   /** Makes this node refuse the leaders of the terms before {@code term}. */

@@ -1,6 +1,5 @@
 package dev.genlock.registry.ratis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
@@ -83,7 +82,6 @@ class RestartGateTest {
 
   /** Such a node lists itself even while its own gate is closed. */
   @Test
-  @ExpectedToFail("two-copies-from-before-growth-lose-generation")
   void oneOfFiveDoesNotCountADiskFromBeforeTheGrowth() {
     LogPosition position = new LogPosition(1, 1, 40);
     List<MemberReport> reports =
