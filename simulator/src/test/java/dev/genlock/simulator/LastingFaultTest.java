@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The healthy majority must serve, and repair itself, while one fault lasts. */
@@ -45,15 +46,21 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   /** The leader keeps asking the store nodes about the purge, which needs no commit. */
-  @Test
-  void registryLeaderWhoseDiskHangsDuringAnErasureIsReplaced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void registryLeaderThatCannotCommitDuringAnErasureIsReplaced(boolean isCutOff) {
     startCluster(4);
     getStore(4).getHost().stopProcess(false);
     runForMillis(3000);
     callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("1"))));
     runForMillis(5000);
 
-    cluster.consensus.hangDisk(cluster.consensus.findLeaderHost());
+    SimulatedHost leader = cluster.consensus.findLeaderHost();
+    if (isCutOff) {
+      cluster.registryServers.forEach(voter -> cutLink(leader, voter.getHost()));
+    } else {
+      cluster.consensus.hangDisk(leader);
+    }
     runForMillis(4000);
 
     assertWritesSucceedWithin(1000);
