@@ -16,6 +16,7 @@ import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.ingest.kafka.MissingRevisionPolicy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,7 @@ abstract class KafkaFixture {
   KafkaProducer<String, String> producer;
   FeatureReader reader;
   Path manifest;
+  @Nullable URI schemaRegistryUrl;
 
   @BeforeAll
   static void startServers() throws IOException {
@@ -164,7 +166,7 @@ abstract class KafkaFixture {
         IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS,
         Map.of("bootstrap.servers", broker.getAddress()),
         RecordFormat.JSON,
-        null,
+        schemaRegistryUrl,
         startTime,
         null,
         MissingRevisionPolicy.STOP);

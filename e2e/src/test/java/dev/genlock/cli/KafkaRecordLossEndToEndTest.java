@@ -1,19 +1,26 @@
 package dev.genlock.cli;
 
 import static dev.genlock.cli.TestCluster.formatRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.genlock.client.WriterSession;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -354,5 +361,44 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     }
 
     assertThat(getSourceStatus().path("gaps")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("unknown-schema-id-is-no-gap")
+  void recordWhoseSchemaStaysUnknownIsAGapUntilAnotherWriterDeliversIt() throws Exception {
+    createTopic(1, Map.of());
+    sendValue(0, "\0\0\0\0\7" + formatRow(1, now, 10));
+    AtomicBoolean isKnown = new AtomicBoolean();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String body =
+              isKnown.get()
+                  ? "{\"schemaType\": \"JSON\", \"schema\": \"{}\"}"
+                  : "{\"error_code\": 40403}";
+          exchange.sendResponseHeaders(isKnown.get() ? 200 : 404, 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      schemaRegistryUrl = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      startIngester(null);
+      // The node repeats the lookup for 30 s.
+      await()
+          .atMost(TIMEOUT.plusSeconds(30))
+          .until(() -> meters.get("genlock.ingest.rejected.records").counter().count() == 1);
+      waitUntilCaughtUp(1);
+      assertGap();
+
+      isKnown.set(true);
+      ingesters.add(KafkaIngester.start(client, createSettings("replay", null), meters));
+      waitUntil(this::assertPromotable);
+      assertThat(readValue(1)).isEqualTo(10.0);
+    } finally {
+      server.stop(0);
+    }
   }
 }

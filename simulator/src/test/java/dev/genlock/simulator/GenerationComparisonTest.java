@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
 class GenerationComparisonTest extends SourceClusterFixture {
@@ -219,6 +220,20 @@ class GenerationComparisonTest extends SourceClusterFixture {
 
     callAdmin(new AdminRequest.RollBackSource("stats", 2, null));
     runForMillis(3000);
+    callAdmin(ROLLBACK);
+  }
+
+  @Test
+  @ExpectedToFail("replace-forgets-missed-delete")
+  void deleteStaysMissedAfterASnapshotHasDroppedItsTombstone() {
+    writeBothGenerations(createCounts(0, 10, startTime));
+    promoteBothGenerations();
+    List<Map<String, Object>> delete = List.of(Map.of("id", 9, "time", getNow(), "_delete", true));
+    awaitResult(newWriter.writeAsync(delete));
+    loadSnapshot(2, 9, getNow());
+    assertRollbackIsRefused();
+
+    awaitResult(oldWriter.writeAsync(delete));
     callAdmin(ROLLBACK);
   }
 }

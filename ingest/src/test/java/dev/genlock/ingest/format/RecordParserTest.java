@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordParserTest {
   private static final String AVRO_ENUM =
@@ -393,5 +394,46 @@ class RecordParserTest {
         .putInt(schemaId)
         .put(payload)
         .array();
+  }
+
+  @Test
+  @ExpectedToFail("protobuf-public-import-rejects-records")
+  void schemaThatOnlyImportsAFilePubliclyHasThatFilesMessages() {
+    registerSchema(
+        9,
+        "PROTOBUF",
+        "syntax = \"proto3\"; import public \"row.proto\";",
+        "row.proto",
+        "syntax = \"proto3\"; message Row { string id = 1; }");
+
+    assertThat(createParser(RecordFormat.PROTOBUF).parseValue(frame(9, new byte[] {0, 10, 1, 'a'})))
+        .isEqualTo(Map.of("id", "a"));
+  }
+
+  @Test
+  @ExpectedToFail("schema-rules-ignored")
+  void encryptedFieldIsNotReadAsItsCiphertext() {
+    String schema =
+        "{'type':'record','name':'R','fields':[{'name':'kind','type':'string','confluent:tags':['PII']}]}";
+    Map<String, Object> rule =
+        Map.of(
+            "name",
+            "pii",
+            "kind",
+            "TRANSFORM",
+            "mode",
+            "WRITEREAD",
+            "type",
+            "ENCRYPT",
+            "tags",
+            List.of("PII"));
+    replies.put(
+        "/schemas/ids/9",
+        Map.of(
+            "schema", schema.replace('\'', '"'), "ruleSet", Map.of("domainRules", List.of(rule))));
+
+    assertThatThrownBy(
+            () -> createParser(RecordFormat.AVRO).parseValue(frame(9, new byte[] {2, 'x'})))
+        .isInstanceOf(SchemaRegistryException.class);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionCursorTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -126,5 +127,23 @@ class PartitionCursorTest {
 
     assertThat(restarted.isReplacedRecord(0)).isFalse();
     assertThat(restarted.isReplacedRecord(1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("replay-after-many-future-timestamps")
+  void replayRejectsTheFirstOfManyFutureTimestamps() {
+    long futureMillis = NOW_MILLIS + 3_600_000;
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    for (long index = 0; index <= RejectionWindow.MAX_REJECTION_COUNT; index++) {
+      original.assignCreatedMicros(index * 100, futureMillis + index * 60_000, MAX_CREATED_MICROS);
+    }
+    long laterMaxMicros = MAX_CREATED_MICROS + 7_200_000_000L;
+
+    PartitionCursor replay =
+        new PartitionCursor(
+            "p", 0, original.getMarkers().stream().map(CheckpointMarker::encodeBase).toList());
+
+    assertThat(replay.assignCreatedMicros(0, futureMillis, laterMaxMicros))
+        .isGreaterThan(laterMaxMicros);
   }
 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
@@ -200,5 +201,35 @@ class RecordDecoderTest {
         value,
         new RecordHeaders(),
         Optional.empty());
+  }
+
+  @Test
+  @ExpectedToFail("ingest-log-quotes-erased-values")
+  void rejectionQuotesNoValue() {
+    List.of(
+            "x4711",
+            "{'id': 'a', 'time': '2027-01-01T00:00:00Z', 'orders': 'x4711'}",
+            "{'id': 'a', 'time': '2027-01-01T00:00:00Z', 'orders': 4711.5}",
+            "{'id': [4711], 'time': '2027-01-01T00:00:00Z', 'orders': 1}",
+            "{'id': 'a', 'time': '4711-01-01T00:00:00Z', 'orders': 1}",
+            "{'id': 'a', 'time': 4711, 'orders': 1}",
+            "{'id': 'a', '_delete': 4711}",
+            "{'by_customer': {'4711': 1, '4711': 2}}")
+        .forEach(this::assertRejectedWithoutValue);
+  }
+
+  private void assertRejectedWithoutValue(String value) {
+    RecordDecoder decoder = createDecoder();
+    ConsumerRecord<byte[], byte[]> record =
+        new ConsumerRecord<>("stats", 0, 0, null, value.replace('\'', '"').getBytes(UTF_8));
+
+    assertThatThrownBy(
+            () -> {
+              Map<String, Object> fields = decoder.parseRecord(record);
+              assertThat(decoder.lacksColumn(fields)).isFalse();
+              decoder.appendRow(new RowBatch(5), record, fields, 0, 2_000_000_000_000_000L);
+            })
+        .isInstanceOf(GenlockException.class)
+        .hasMessageNotContaining("4711");
   }
 }

@@ -11,6 +11,7 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.control.GenerationComparison;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gates follow the data version that is served. */
 class DataVersionContinuityTest extends DataVersionFixture {
@@ -278,5 +279,39 @@ class DataVersionContinuityTest extends DataVersionFixture {
     GenerationComparison request = host.lastStatusRequest.generations().getLast();
     assertThat(request.deletionMicros()).isEqualTo(Timestamps.toMicros(asOf));
     assertThat(request.otherIds()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("restated-snapshot-with-other-entities")
+  void deletesOfARestatedSnapshotWithOtherEntitiesAreMissed() {
+    applySource(SETTINGS);
+    apply(formatSource(SETTINGS).replace("int64", "string"));
+    Instant asOf = getNow();
+    replace(1, asOf);
+    replace(2, asOf);
+    advanceTime(MINUTE);
+
+    DataChangeReply restatement = stageReplace(2, asOf);
+    sendReports(createReports(1));
+    finishChange(restatement);
+
+    assertGateClosed("newer generation");
+  }
+
+  @Test
+  @ExpectedToFail("gc-after-upgrade-retires-written-source")
+  void upgradeCountsAsAWriteForOneRollbackWindow() {
+    host.resetImage(ClusterVersion.INITIAL);
+    apply(formatSource(SETTINGS));
+    apply(formatSource(SETTINGS, "wider"));
+    saveRow(1, getNow());
+    call(new AdminRequest.UpgradeCluster());
+
+    call(new AdminRequest.CollectGarbage());
+    assertThat(host.getImage().sources()).hasSize(2);
+
+    advanceTime(DAY.multipliedBy(8));
+    call(new AdminRequest.CollectGarbage());
+    assertThat(host.getImage().sources()).hasSize(1);
   }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableComparisonTest {
   private static final int TARGET_ID = 1;
@@ -27,6 +28,7 @@ class TableComparisonTest {
   private static final long SECOND = 1_000_000;
   private static final long NONE = Long.MIN_VALUE;
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long INITIAL_LOAD_MICROS = 1000 * SECOND;
 
   private final TableMemory memory = new TableMemory();
   private final ShardState state =
@@ -35,6 +37,7 @@ class TableComparisonTest {
   private GenerationComparison other = createOther(NONE, NONE, NONE);
   private TableComparison comparison = startComparison(1 << 20);
   private long nowMicros;
+  private long createdMicros;
 
   @AfterEach
   void releaseMemory() {
@@ -67,6 +70,7 @@ class TableComparisonTest {
   private void writeRow(int tableId, long key, long eventSeconds, int flags) {
     byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
     LittleEndian.putLong(row, RowHeader.EVENT_TIME_OFFSET, eventSeconds * SECOND);
+    LittleEndian.putLong(row, RowHeader.CREATED_TIME_OFFSET, createdMicros);
     row[RowHeader.FLAGS_OFFSET] =
         (byte) (RowHeader.SOURCE_FLAG | (flags & ~RowHeader.TRAILER_FLAG));
     if ((flags & RowHeader.TRAILER_FLAG) != 0) {
@@ -272,5 +276,43 @@ class TableComparisonTest {
         assertThat(finishComparison().newestMicros()).isEqualTo(expectedMicros);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("backdated-new-key-counts-as-history")
+  void addedKeyThatStatesACreatedTimeBeforeTheInitialLoadIsMissed() {
+    other = createOther(NONE, 200 * SECOND, NONE);
+    writeBothTables(1, 200);
+    finishComparison();
+
+    writeRow(OTHER_ID, 1, 100);
+
+    assertThat(finishComparison().hasMissedRows()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("pushed-keys-count-as-initial-load")
+  void keyThatIsCreatedAfterTheInitialLoadIsMissedAlsoAtANewPrimary() {
+    other = createOther(NONE, 200 * SECOND, NONE);
+    writeRow(OTHER_ID, 1, 200);
+    createdMicros = INITIAL_LOAD_MICROS + 1;
+    writeRow(OTHER_ID, 2, 100);
+
+    comparison = startComparison(1 << 20);
+
+    assertThat(finishComparison().newestMicros()).isEqualTo(100 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("correction-hides-missed-row")
+  void correctedRowIsMissedUntilTheTargetsCorrectionHasItsEventTime() {
+    writeRow(TARGET_ID, 0, 100, RowHeader.TRAILER_FLAG);
+    writeRow(OTHER_ID, 0, 600);
+    finishComparison();
+    writeRow(OTHER_ID, 0, 600, RowHeader.TRAILER_FLAG);
+    assertThat(finishComparison().newestMicros()).isEqualTo(600 * SECOND);
+
+    writeRow(TARGET_ID, 0, 600, RowHeader.TRAILER_FLAG);
+    assertThat(finishComparison().hasMissedRows()).isFalse();
   }
 }
