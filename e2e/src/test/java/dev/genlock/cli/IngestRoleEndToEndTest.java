@@ -64,10 +64,16 @@ class IngestRoleEndToEndTest extends KafkaFixture {
             "--kafka-servers=" + broker.getAddress(),
             "--metrics-port=" + TestBroker.findFreePort());
     try {
-      await()
-          .atMost(TIMEOUT)
-          .failFast(() -> !process.isAlive())
-          .until(() -> sumPositions(getSourceStatus()) == recordCount);
+      // Parsing 1 GB takes as long as the CPUs allow, so TIMEOUT applies to each checkpoint.
+      for (long position = 0; position < recordCount; ) {
+        long previousPosition = position;
+        position =
+            await()
+                .atMost(TIMEOUT)
+                .failFast(() -> !process.isAlive())
+                .until(() -> sumPositions(getSourceStatus()), sum -> sum > previousPosition);
+      }
+      assertThat(sumPositions(getSourceStatus())).isEqualTo(recordCount);
       assertThat(readValue(recordCount - 1)).isEqualTo(1.0);
     } finally {
       process.destroyForcibly();
@@ -122,7 +128,8 @@ class IngestRoleEndToEndTest extends KafkaFixture {
               "offset 2: field event_time",
               "offset 3: header",
               "offset 4: created time",
-              "\"extra\"");
+              "\"extra\"")
+          .doesNotContain("slow\"");
       try (InputStream metrics =
           URI.create("http://127.0.0.1:" + metricsPort + "/metrics").toURL().openStream()) {
         assertThat(new String(metrics.readAllBytes(), UTF_8))

@@ -364,7 +364,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("unknown-schema-id-is-no-gap")
   void recordWhoseSchemaStaysUnknownIsAGapUntilAnotherWriterDeliversIt() throws Exception {
     createTopic(1, Map.of());
     sendValue(0, "\0\0\0\0\7" + formatRow(1, now, 10));

@@ -109,7 +109,7 @@ final class AvroReader implements PayloadReader {
   /** Checks the length first, so that a damaged one allocates nothing. */
   private static byte[] readBytes(long length, BinaryDecoder decoder) throws IOException {
     if (length < 0 || length > decoder.inputStream().available()) {
-      throw new IOException("a length of " + length + " is outside the value");
+      throw new IOException("a length is outside the value");
     }
     byte[] bytes = new byte[(int) length];
     decoder.readFixed(bytes);

@@ -32,7 +32,12 @@ final class ProtobufReader implements PayloadReader {
   private final Predicate<String> fieldSelector;
 
   ProtobufReader(RegisteredSchema schema, Predicate<String> fieldSelector) {
-    file = ProtobufDescriptors.buildDescriptor(schema);
+    FileDescriptor own = ProtobufDescriptors.buildDescriptor(schema);
+    // The message indexes of a schema that only re-exports one file refer to that file.
+    file =
+        own.getMessageTypes().isEmpty() && own.getPublicDependencies().size() == 1
+            ? own.getPublicDependencies().getFirst()
+            : own;
     this.fieldSelector = fieldSelector;
   }
 
@@ -113,7 +118,7 @@ final class ProtobufReader implements PayloadReader {
 
   private static String getEnumName(EnumValueDescriptor value) {
     if (value.getType().findValueByNumber(value.getNumber()) == null) {
-      throw invalidArgument(value.getNumber() + " is no value of " + value.getType().getFullName());
+      throw invalidArgument("the number is no value of " + value.getType().getFullName());
     }
     return value.getName();
   }

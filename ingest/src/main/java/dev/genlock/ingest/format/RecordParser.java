@@ -92,7 +92,17 @@ public final class RecordParser {
       throw invalidArgument(
           "the bytes start with a schema id, not with JSON; set --format and --schema-registry");
     }
-    return selectFields(JsonCodec.read(json, Map.class));
+    return selectFields(readJson(json, Map.class));
+  }
+
+  /** Omits the parser's message, which quotes the record. */
+  static <T> T readJson(byte[] json, Class<T> type) {
+    try {
+      return JsonCodec.read(json, type);
+    } catch (GenlockException error) {
+      throw invalidArgument(
+          "invalid JSON; expected one object with distinct field names and finite numbers");
+    }
   }
 
   private static boolean hasHeader(byte[] bytes) {
@@ -124,7 +134,7 @@ public final class RecordParser {
         case PROTOBUF -> new ProtobufReader(schema, this::selectField);
         case JSON ->
             (bytes, offset) ->
-                JsonCodec.read(Arrays.copyOfRange(bytes, offset, bytes.length), Object.class);
+                readJson(Arrays.copyOfRange(bytes, offset, bytes.length), Object.class);
       };
     } catch (RuntimeException error) {
       throw new SchemaRegistryException(
@@ -140,7 +150,8 @@ public final class RecordParser {
     } catch (IOException | RuntimeException | StackOverflowError error) {
       // Avro skips a recursive field recursively, and the libraries throw many kinds of exception.
       throw invalidArgument(
-          "the bytes do not match %s schema %d: %s".formatted(schema.format(), schema.id(), error));
+          "the bytes do not match %s schema %d: %s"
+              .formatted(schema.format(), schema.id(), error.getClass().getSimpleName()));
     }
   }
 

@@ -79,7 +79,9 @@ public final class SchemaRegistryClient implements AutoCloseable {
     if (response.statusCode() == 404
         && parseBody(response).path("error_code").asInt(0) == SCHEMA_NOT_FOUND
         && (id <= 0 || recordUnknownId(id, sinceNanos) >= UNKNOWN_ID_TIMEOUT.toNanos())) {
-      throw invalidArgument("the schema registry has no schema with id " + id);
+      throw id <= 0
+          ? invalidArgument("the schema id is not positive")
+          : new UnknownSchemaException(id);
     }
     JsonNode schema = parseSchema(path, response);
     SequencedMap<String, String> references = new LinkedHashMap<>();

@@ -49,7 +49,7 @@ public final class SingleKeyParser {
   public @Nullable Object parseKey(byte[] key) {
     KeyFormat format = configuredFormat == null ? inferFormat(key) : configuredFormat;
     if (format == KeyFormat.JSON) {
-      return selectValue(JsonCodec.read(key, Object.class));
+      return selectValue(RecordParser.readJson(key, Object.class));
     }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();

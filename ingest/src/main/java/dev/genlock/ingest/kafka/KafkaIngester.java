@@ -11,6 +11,7 @@ import dev.genlock.core.image.TimeLimits;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.SchemaRegistryClient;
 import dev.genlock.ingest.format.SchemaRegistryException;
+import dev.genlock.ingest.format.UnknownSchemaException;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -464,17 +465,8 @@ public final class KafkaIngester implements AutoCloseable {
     }
     LOG.warn("Rejected the record at {}", reason);
     rejectedRecords.increment();
-    // The cause may quote a value, which no erasure could remove from the registry's log.
-    session.recordRejected(position + ": " + getContext(error) + "see the ingester's log");
-  }
-
-  /** Returns what {@link GenlockException#withContext} added, such as the name of a field. */
-  private static String getContext(GenlockException error) {
-    return error.getCause() instanceof GenlockException cause
-            && error.getMessage().endsWith(cause.getMessage())
-        ? error.getMessage().substring(0, error.getMessage().length() - cause.getMessage().length())
-            + getContext(cause)
-        : "";
+    session.recordRejected(
+        position + ": " + RecordDecoder.getContext(error) + "see the ingester's log");
   }
 
   private static GenlockException translateException(
@@ -518,6 +510,9 @@ public final class KafkaIngester implements AutoCloseable {
             ErrorCode.INVALID_ARGUMENT, formatPosition(record) + ": " + error.getMessage(), error);
       } catch (GenlockException error) {
         rejectRecord(record, error);
+        if (error instanceof UnknownSchemaException) {
+          skippedOffsets.addRange(cursor.getName(), offset, offset + 1, error.getMessage());
+        }
         countRejection(record, cursor)
             .ifPresent(
                 firstOffset ->

@@ -6,6 +6,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
@@ -32,7 +33,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Converts Kafka records to source rows. Not thread-safe. */
+/**
+ * Converts Kafka records to source rows. Its errors quote no value of a record, because no erasure
+ * reaches a log. Not thread-safe.
+ */
 final class RecordDecoder {
   private static final String REVISION_HEADER = "genlock-revision";
 
@@ -109,7 +113,7 @@ final class RecordDecoder {
     try {
       return SourceRowEncoder.isDeleteFlagSet(fields.get(SourceRowEncoder.DELETE_FIELD));
     } catch (GenlockException error) {
-      throw error.withContext("field " + SourceRowEncoder.DELETE_FIELD);
+      throw omitValue(error.withContext("field " + SourceRowEncoder.DELETE_FIELD));
     }
   }
 
@@ -135,7 +139,7 @@ final class RecordDecoder {
       Map<String, @Nullable Object> fields,
       long createdMicros,
       long clusterMicros) {
-    byte[] key = encoder.encodeKey(fields);
+    byte[] key = encodeKey(fields);
     int length = encodeRow(key, record, fields, createdMicros, clusterMicros);
     batch.addRow(key, encoder.getOutput(), length);
     if (record.value() == null && deleteOrder.mayFollowEvictedRow(getEncodedTimes())) {
@@ -160,7 +164,7 @@ final class RecordDecoder {
       ConsumerRecord<byte[], byte[]> record,
       Map<String, @Nullable Object> fields,
       long clusterMicros) {
-    encodeRow(encoder.encodeKey(fields), record, fields, 0, clusterMicros);
+    encodeRow(encodeKey(fields), record, fields, 0, clusterMicros);
     deleteOrder.markEvicted(RowHeader.getEventTimeMicros(encoder.getOutput(), 0));
   }
 
@@ -178,10 +182,17 @@ final class RecordDecoder {
           fields.put(name, EpochUnit.convertNumbers(settings.epochUnit(), value));
         }
       } catch (GenlockException error) {
-        throw error.withContext("field " + name);
+        throw invalidArgument(
+                "a number must be a time in the years 1 to 9999; set --epoch-unit to its unit")
+            .withContext("field " + name);
       }
     }
-    int length = encoder.encodeRow(fields, createdMicros);
+    int length;
+    try {
+      length = encoder.encodeRow(fields, createdMicros);
+    } catch (GenlockException error) {
+      throw omitValue(error);
+    }
     RowTimes stated = getEncodedTimes();
     checkTime("field " + source.definition().timestampField(), stated.eventMicros(), clusterMicros);
     checkTime("created time", stated.createdMicros(), clusterMicros);
@@ -203,6 +214,34 @@ final class RecordDecoder {
     return encoder.encodeRow(fields, times.createdMicros());
   }
 
+  private byte[] encodeKey(Map<String, @Nullable Object> fields) {
+    try {
+      return encoder.encodeKey(fields);
+    } catch (GenlockException error) {
+      throw omitValue(error);
+    }
+  }
+
+  /** Keeps the field of a conversion error. Other errors of the encoder quote no value. */
+  private static GenlockException omitValue(GenlockException error) {
+    String context = getContext(error);
+    if (context.isEmpty() || error.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+      return error;
+    }
+    GenlockException cause =
+        invalidArgument("the value is absent, or invalid for the field's type");
+    return new GenlockException(error.getCode(), context + cause.getMessage(), cause);
+  }
+
+  /** Returns what {@link GenlockException#withContext} added, such as the name of a field. */
+  static String getContext(GenlockException error) {
+    return error.getCause() instanceof GenlockException cause
+            && error.getMessage().endsWith(cause.getMessage())
+        ? error.getMessage().substring(0, error.getMessage().length() - cause.getMessage().length())
+            + getContext(cause)
+        : "";
+  }
+
   private RowTimes getEncodedTimes() {
     return new RowTimes(
         RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
@@ -217,8 +256,8 @@ final class RecordDecoder {
   private static void checkTime(String name, long timeMicros, long clusterMicros) {
     if (timeMicros > computeMaxTimeMicros(clusterMicros)) {
       throw invalidArgument(
-          "%s: %s is too far in the future; cluster time is %s"
-              .formatted(name, Timestamps.format(timeMicros), Timestamps.format(clusterMicros)));
+          "%s is too far in the future; cluster time is %s"
+              .formatted(name, Timestamps.format(clusterMicros)));
     }
   }
 

@@ -397,7 +397,6 @@ class RecordParserTest {
   }
 
   @Test
-  @ExpectedToFail("protobuf-public-import-rejects-records")
   void schemaThatOnlyImportsAFilePubliclyHasThatFilesMessages() {
     registerSchema(
         9,

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
@@ -204,7 +203,6 @@ class RecordDecoderTest {
   }
 
   @Test
-  @ExpectedToFail("ingest-log-quotes-erased-values")
   void rejectionQuotesNoValue() {
     List.of(
             "x4711",
