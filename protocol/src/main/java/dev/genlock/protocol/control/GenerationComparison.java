@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 /**
  * Asks the primaries whether a source generation holds every row of other generations with the same
  * keys. A request has one for each generation in {@code otherIds} too. From cluster version 3 on,
- * it replaces {@link SourceComparison}, whose tolerance applies. All times are event times.
+ * it replaces {@link SourceComparison}, whose tolerance applies. Times are event times unless
+ * stated.
  *
  * @param replacedMicros the time up to which a replace load has decided this generation's rows
  * @param expiredMicros the time before which its rows may have expired
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  * @param deletionMicros the time at which a replace load has deleted the keys that it does not
  *     hold, or {@code Long.MIN_VALUE}
  * @param loadNumber the number of its served data version, which orders the loads of the source
+ * @param initialLoadMicros the cluster time of its initial load's seal, or {@code Long.MAX_VALUE}.
+ *     {@code historyMicros} applies only to the rows that were created by then.
  */
 public record GenerationComparison(
     int sourceId,
@@ -29,7 +32,8 @@ public record GenerationComparison(
     long missedFromMicros,
     long historyMicros,
     long deletionMicros,
-    int loadNumber) {
+    int loadNumber,
+    long initialLoadMicros) {
 
   /**
    * The rows of one other generation that have been missed for longer than the tolerance.

@@ -299,7 +299,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("gc-after-upgrade-retires-written-source")
   void upgradeCountsAsAWriteForOneRollbackWindow() {
     host.resetImage(ClusterVersion.INITIAL);
     apply(formatSource(SETTINGS));

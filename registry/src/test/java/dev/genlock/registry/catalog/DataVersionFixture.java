@@ -65,7 +65,8 @@ abstract class DataVersionFixture extends CatalogFixture {
                   10,
                   deletedRowCount,
                   deletedRowCount,
-                  0));
+                  0,
+                  false));
         }
       }
     }

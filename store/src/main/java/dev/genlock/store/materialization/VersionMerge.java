@@ -1,5 +1,7 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -30,6 +32,7 @@ final class VersionMerge extends BackgroundTask {
   private long freshRowCount;
   private long deletedFreshRowCount;
   private long deletedRowCount;
+  private boolean dropsTombstones;
   private long keptRowCount;
   private boolean isScanCommitted;
   private long erasureEpoch;
@@ -83,7 +86,7 @@ final class VersionMerge extends BackgroundTask {
   }
 
   /** Requires {@link #isCommitted}. */
-  NodeMessage.DataVersionReady createReport() {
+  NodeMessage.DataVersionReady createReport(ClusterImage image) {
     ShardTable table = shard.state().findTable(source.getId());
     return new NodeMessage.DataVersionReady(
         shard.state().getShardId(),
@@ -93,7 +96,8 @@ final class VersionMerge extends BackgroundTask {
         freshRowCount,
         deletedFreshRowCount,
         deletedRowCount,
-        keptRowCount);
+        keptRowCount,
+        dropsTombstones && image.hasClusterVersion(ClusterVersion.RELEASE_0_3));
   }
 
   @Override
@@ -172,9 +176,7 @@ final class VersionMerge extends BackgroundTask {
   }
 
   private void countServedRows(RowBlockWriter page, long keptAfterMicros, long nowMicros) {
-    NodeContext node = shard.node();
-    int stagedTableId = TableIds.toStaged(source.getId());
-    Table stagedRows = shard.state().findRows(stagedTableId);
+    Table stagedRows = shard.state().findRows(TableIds.toStaged(source.getId()));
     for (RowBlockReader row = page.createReader(); stagedRows != null && row.next(); ) {
       shard.state().getPrefetcher().addKey(stagedRows, row.computeKeyHash());
     }
@@ -182,7 +184,10 @@ final class VersionMerge extends BackgroundTask {
     long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       long orderMicros = getOrderMicros(row);
-      if (RowHeader.isTombstone(row.getBuffer(), row.getRowOffset()) || orderMicros < floorMicros) {
+      if (orderMicros < floorMicros) {
+        continue;
+      } else if (RowHeader.isTombstone(row.getBuffer(), row.getRowOffset())) {
+        dropsTombstones |= orderMicros <= keptAfterMicros && lacksStagedRow(row);
         continue;
       }
       boolean isFresh =
@@ -191,12 +196,18 @@ final class VersionMerge extends BackgroundTask {
       freshRowCount += isFresh ? 1 : 0;
       if (orderMicros > keptAfterMicros) {
         keptRowCount++;
-      } else if (!node.entry.findCurrentRow(shard.state(), stagedTableId, row.computeKeyHash(), row)
-          || RowHeader.isTombstone(node.entry.currentRow, node.entry.currentOffset)) {
+      } else if (lacksStagedRow(row)) {
         deletedRowCount++;
         deletedFreshRowCount += isFresh ? 1 : 0;
       }
     }
+  }
+
+  private boolean lacksStagedRow(RowBlockReader row) {
+    NodeContext node = shard.node();
+    return !node.entry.findCurrentRow(
+            shard.state(), TableIds.toStaged(source.getId()), row.computeKeyHash(), row)
+        || RowHeader.isTombstone(node.entry.currentRow, node.entry.currentOffset);
   }
 
   private static long getOrderMicros(RowBlockReader row) {

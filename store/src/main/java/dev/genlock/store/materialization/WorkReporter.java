@@ -98,7 +98,7 @@ final class WorkReporter {
         addVersionFailure(merge.getVersion(), failure, reports);
       } else if (merge.isCommitted()
           && session.getSavedLayout().ensureSaved(merge.getVersion().stateEpoch())) {
-        addReadiness(merge.createReport(), reports);
+        addReadiness(merge.createReport(session.getImage()), reports);
       }
     }
     for (IndexedSource source : writer.producer.background.getSwitchedSources()) {
@@ -107,7 +107,15 @@ final class WorkReporter {
       long rowCount = table == null ? 0 : table.getRows().getRowCount();
       addReadiness(
           new NodeMessage.DataVersionReady(
-              writer.getShardId(), version.tableId(), version.stateEpoch(), rowCount, 0, 0, 0, 0),
+              writer.getShardId(),
+              version.tableId(),
+              version.stateEpoch(),
+              rowCount,
+              0,
+              0,
+              0,
+              0,
+              false),
           reports);
     }
   }

@@ -6,9 +6,23 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.table.Table;
 import org.jspecify.annotations.Nullable;
 
-/** The header of a key's row. An absent row is deleted, and has no event time. */
-record StoredRow(long eventMicros, boolean deleted, boolean corrected) {
-  static final StoredRow ABSENT = new StoredRow(Long.MIN_VALUE, true, false);
+/**
+ * The header of a key's row. An absent row is deleted, and has no event time.
+ *
+ * @param eventMicros the time by which the row is ordered
+ * @param statedEventMicros the row's own event time, which is earlier for a correction
+ */
+record StoredRow(
+    long eventMicros,
+    boolean deleted,
+    boolean corrected,
+    long statedEventMicros,
+    long createdMicros) {
+  static final StoredRow ABSENT = createTombstone(Long.MIN_VALUE);
+
+  static StoredRow createTombstone(long eventMicros) {
+    return new StoredRow(eventMicros, true, false, eventMicros, eventMicros);
+  }
 
   /** Deletes and corrections come from operators too, so they prove nothing of the producer. */
   boolean isProduced() {
@@ -37,7 +51,9 @@ record StoredRow(long eventMicros, boolean deleted, boolean corrected) {
           : new StoredRow(
               RowTrailer.getOrderMicros(row, 0, length),
               RowHeader.isTombstone(row, 0),
-              RowTrailer.getBarrierMicros(row, 0, length) >= RowHeader.getEventTimeMicros(row, 0));
+              RowTrailer.getBarrierMicros(row, 0, length) >= RowHeader.getEventTimeMicros(row, 0),
+              RowHeader.getEventTimeMicros(row, 0),
+              RowHeader.getCreatedTimeMicros(row, 0));
     }
   }
 }

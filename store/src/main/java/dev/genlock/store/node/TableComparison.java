@@ -90,6 +90,7 @@ final class TableComparison {
             || newTarget.loadNumber() != target.loadNumber()
             || newOther.loadNumber() != other.loadNumber()
             || newOther.replacedMicros() != other.replacedMicros()
+            || newOther.initialLoadMicros() != other.initialLoadMicros()
             || newOther.historyMicros() != other.historyMicros()
             || newOther.deletionMicros() != other.deletionMicros();
     target = newTarget;
@@ -286,13 +287,17 @@ final class TableComparison {
   private boolean isRequired(StoredRow targetRow, StoredRow otherRow) {
     long eventMicros = otherRow.eventMicros();
     return !(targetRow.deleted() && otherRow.deleted())
-        && !(targetRow.corrected() && otherRow.corrected())
+        && !(targetRow.corrected()
+            && otherRow.corrected()
+            && !isAhead(otherRow.statedEventMicros(), targetRow.statedEventMicros()))
         && eventMicros > target.expiredMicros()
         && (eventMicros > target.replacedMicros()
             || (isOtherLoadLater() && eventMicros <= other.replacedMicros()))
         && (other.sourceId() < target.sourceId()
             ? eventMicros > target.olderFloorMicros()
-            : targetRow.isPresent() || eventMicros > other.historyMicros());
+            : targetRow.isPresent()
+                || eventMicros > other.historyMicros()
+                || otherRow.createdMicros() > other.initialLoadMicros());
   }
 
   private boolean isOtherLoadLater() {
@@ -328,8 +333,8 @@ final class TableComparison {
     }
     if (targetMicros <= target.replacedMicros() && target.loadNumber() < other.loadNumber()) {
       long afterLoadMicros = Math.max(target.replacedMicros(), targetMicros + TOLERANCE_MICROS) + 1;
-      return new StoredRow(Math.max(deletionMicros, afterLoadMicros), true, false);
+      return StoredRow.createTombstone(Math.max(deletionMicros, afterLoadMicros));
     }
-    return targetMicros <= deletionMicros ? new StoredRow(deletionMicros, true, false) : row;
+    return targetMicros <= deletionMicros ? StoredRow.createTombstone(deletionMicros) : row;
   }
 }

@@ -228,7 +228,7 @@ final class ShardFixture implements AutoCloseable {
     runUntilIdle();
     VersionMerge merge = producer.background.getMerges().getFirst();
     assertThat(merge.isCommitted()).isTrue();
-    NodeMessage.DataVersionReady report = merge.createReport();
+    NodeMessage.DataVersionReady report = merge.createReport(image);
     setStagedState(State.SWITCHING);
     runUntilIdle();
     finishSwitch();

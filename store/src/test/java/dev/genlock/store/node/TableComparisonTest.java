@@ -46,13 +46,31 @@ class TableComparisonTest {
 
   private static GenerationComparison createTarget(long replacedMicros, long missedFromMicros) {
     return new GenerationComparison(
-        TARGET_ID, List.of(OTHER_ID), replacedMicros, NONE, NEVER, missedFromMicros, NONE, NONE, 0);
+        TARGET_ID,
+        List.of(OTHER_ID),
+        replacedMicros,
+        NONE,
+        NEVER,
+        missedFromMicros,
+        NONE,
+        NONE,
+        0,
+        INITIAL_LOAD_MICROS);
   }
 
   private static GenerationComparison createOther(
       long expiredMicros, long historyMicros, long deletionMicros) {
     return new GenerationComparison(
-        OTHER_ID, List.of(), NONE, expiredMicros, NEVER, NEVER, historyMicros, deletionMicros, 1);
+        OTHER_ID,
+        List.of(),
+        NONE,
+        expiredMicros,
+        NEVER,
+        NEVER,
+        historyMicros,
+        deletionMicros,
+        1,
+        INITIAL_LOAD_MICROS);
   }
 
   private TableComparison startComparison(long maxQueuedBytes) {
@@ -291,7 +309,6 @@ class TableComparisonTest {
   }
 
   @Test
-  @ExpectedToFail("pushed-keys-count-as-initial-load")
   void keyThatIsCreatedAfterTheInitialLoadIsMissedAlsoAtANewPrimary() {
     other = createOther(NONE, 200 * SECOND, NONE);
     writeRow(OTHER_ID, 1, 200);
@@ -304,7 +321,6 @@ class TableComparisonTest {
   }
 
   @Test
-  @ExpectedToFail("correction-hides-missed-row")
   void correctedRowIsMissedUntilTheTargetsCorrectionHasItsEventTime() {
     writeRow(TARGET_ID, 0, 100, RowHeader.TRAILER_FLAG);
     writeRow(OTHER_ID, 0, 600);

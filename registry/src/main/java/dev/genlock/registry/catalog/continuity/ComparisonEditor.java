@@ -16,6 +16,7 @@ public final class ComparisonEditor {
   private final SortedMap<Integer, MissedRows> replacedRows = new TreeMap<>();
   private long olderFloorMicros;
   private long firstDeletionNumber;
+  private long initialLoadMicros;
 
   ComparisonEditor(ProgressEditor progress, long nowMicros) {
     this.progress = progress;
@@ -26,6 +27,7 @@ public final class ComparisonEditor {
     state.replacedRows().forEach(replaced -> replacedRows.put(replaced.generation(), replaced));
     olderFloorMicros = state.olderFloorMicros();
     firstDeletionNumber = state.firstDeletionNumber();
+    initialLoadMicros = state.initialLoadMicros();
     Successor old = before.successor();
     if (old != null && !missedRows.containsKey(old.number())) {
       long eventMicros = old.newestEventMicros();
@@ -45,7 +47,13 @@ public final class ComparisonEditor {
         List.copyOf(missedRows.values()),
         List.copyOf(replacedRows.values()),
         olderFloorMicros,
-        firstDeletionNumber);
+        firstDeletionNumber,
+        initialLoadMicros);
+  }
+
+  /** Keys that are created from now on are no part of the initial load. */
+  public void recordInitialLoad() {
+    initialLoadMicros = Math.min(initialLoadMicros, nowMicros);
   }
 
   /** From now on, the rows of older generations that are dated after {@code floorMicros} count. */

@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
  *     {@link #NEVER} until a deployment can return to it
  * @param firstDeletionNumber the first data version whose replace load lacked keys which other
  *     generations may hold, or {@link #NEVER}
+ * @param initialLoadMicros when its initial load was sealed, or {@link #NEVER}
  */
 public record ComparisonState(
     List<MissedRows> missedRows,
     List<MissedRows> replacedRows,
     long olderFloorMicros,
-    long firstDeletionNumber) {
+    long firstDeletionNumber,
+    long initialLoadMicros) {
   public static final long NEVER = Long.MAX_VALUE;
-  static final ComparisonState EMPTY = new ComparisonState(List.of(), List.of(), NEVER, NEVER);
+  static final ComparisonState EMPTY =
+      new ComparisonState(List.of(), List.of(), NEVER, NEVER, NEVER);
 
   public @Nullable MissedRows findMissedRows(int generation) {
     return missedRows.stream()

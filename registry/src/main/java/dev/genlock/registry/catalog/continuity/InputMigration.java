@@ -30,7 +30,7 @@ public final class InputMigration {
     written.forEach(
         (number, generation) ->
             generation.writers().values().forEach(writer -> migration.addWriter(number, writer)));
-    // The origin of earlier progress is unknown, so it counts as direct, and as pushed if no
+    // The origin of earlier progress is unknown, so it counts as pushed if no
     // checkpoint explains it.
     boolean wasPushed =
         migration.inputs.values().stream()
@@ -38,7 +38,7 @@ public final class InputMigration {
     return new Deliveries(
         List.copyOf(migration.inputs.values()),
         wasPushed ? progress.streamMicros() : NONE,
-        progress.getLastProgressMicros(),
+        NONE,
         ComparisonState.EMPTY,
         NONE,
         estimateOldestLoadMicros(progress));

@@ -92,6 +92,9 @@ public final class ProgressEditor {
   }
 
   public void markComplete() {
+    if (!complete && deliveries != null) {
+      editComparison(ComparisonEditor::recordInitialLoad);
+    }
     complete = true;
   }
 
@@ -326,7 +329,7 @@ public final class ProgressEditor {
       reportedGaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
     }
     boolean completesStream = !complete && !isLate(getLastProgressMicros(), nowMicros);
-    complete = true;
+    markComplete();
     return current || completesStream;
   }
 

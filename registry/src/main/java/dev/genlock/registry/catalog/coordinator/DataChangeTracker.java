@@ -166,7 +166,8 @@ final class DataChangeTracker {
               reports.stream().mapToLong(NodeMessage.DataVersionReady::freshRowCount).sum(),
               reports.stream().mapToLong(NodeMessage.DataVersionReady::deletedFreshRowCount).sum(),
               reports.stream().mapToLong(NodeMessage.DataVersionReady::deletedRowCount).sum(),
-              reports.stream().mapToLong(NodeMessage.DataVersionReady::keptRowCount).sum()));
+              reports.stream().mapToLong(NodeMessage.DataVersionReady::keptRowCount).sum(),
+              reports.stream().anyMatch(NodeMessage.DataVersionReady::dropsTombstones)));
     }
     return new DataSwitcher.Reports(step.sourceName, step.stateEpoch, shardIds, totals);
   }

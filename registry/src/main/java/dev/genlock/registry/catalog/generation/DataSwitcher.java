@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
@@ -38,7 +39,11 @@ public final class DataSwitcher {
 
   /** The counts of {@link NodeMessage.DataVersionReady}, summed over the shards. */
   public record Totals(
-      long freshRowCount, long deletedFreshRowCount, long deletedRowCount, long keptRowCount) {}
+      long freshRowCount,
+      long deletedFreshRowCount,
+      long deletedRowCount,
+      long keptRowCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropsTombstones) {}
 
   private DataSwitcher() {}
 
@@ -121,6 +126,9 @@ public final class DataSwitcher {
             history.withVersion(
                 new DataHistory.Version(
                     sourceId, part.summary().version(), replacedNumber, load, null));
+        if (Objects.requireNonNull(reports.totals().get(sourceId)).dropsTombstones()) {
+          ComparisonManager.recordDroppedTombstones(editor, sourceId, part.summary().version());
+        }
       }
       DataChangeManager.editVersions(
           editor,

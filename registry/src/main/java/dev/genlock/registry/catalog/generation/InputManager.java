@@ -33,8 +33,8 @@ public final class InputManager {
             Deliveries deliveries =
                 InputMigration.createDeliveries(progress, collectWrittenProgress(editor, id));
             editor.editProgress(id, converted -> converted.setDeliveries(deliveries));
-            // Earlier writes were not recorded, so the generation counts as written long ago.
-            editor.editProgress(id, converted -> converted.recordDirectWrite(0));
+            // Earlier versions recorded no write that was not progress.
+            editor.editProgress(id, converted -> converted.recordDirectWrite(editor.nowMicros));
             Long floorMicros = editor.getSource(id).expiredBeforeMicros();
             if (floorMicros != null) {
               editor.editProgress(id, converted -> converted.recordRetentionChange(floorMicros));

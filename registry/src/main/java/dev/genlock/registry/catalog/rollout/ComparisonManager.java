@@ -116,6 +116,9 @@ public final class ComparisonManager {
       SourceGeneration source = editor.getSource(id);
       editor.editProgress(
           id, progress -> progress.recordReplace(source.getServedVersion().asOfMicros()));
+      if (editor.getProgress(id).complete()) {
+        edit(editor, id, ComparisonEditor::recordInitialLoad);
+      }
       if (routedIds.contains(id)
           || !Objects.equals(editor.sources.currentIds().get(source.definition().name()), id)) {
         requireOlderRows(editor, id);
@@ -145,6 +148,14 @@ public final class ComparisonManager {
                     target.streamMicros() == NONE
                         && version.asOfMicros() >= target.replacedMicros())) {
       edit(editor, source.id(), comparison -> comparison.recordDeletion(version.number()));
+    }
+  }
+
+  /** The keys that {@code versionNumber} lacks stand in for the tombstones that it drops. */
+  public static void recordDroppedTombstones(
+      CatalogEditor editor, int sourceId, int versionNumber) {
+    if (isEnabled(editor)) {
+      edit(editor, sourceId, comparison -> comparison.recordDeletion(versionNumber));
     }
   }
 
@@ -244,15 +255,14 @@ public final class ComparisonManager {
                       number, difference.oldestMicros(), difference.newestMicros()));
           comparison.removeExpiredRecords(expiredMicros);
         });
-    DataVersion staged = source.findStagedVersion();
-    if (staged != null && staged.state() == DataVersion.State.SWITCHING) {
+    if (isSwitching(source)) {
       // Rows of a version that may yet be rolled back must not end a record for good.
       return;
     }
     for (MissedRows missed : getState(editor, source.id()).missedRows()) {
       SourceGeneration other = others.get(missed.generation());
       Difference difference = differences.get(missed.generation());
-      if (aheadNumbers.contains(missed.generation())) {
+      if (aheadNumbers.contains(missed.generation()) || (other != null && isSwitching(other))) {
         continue;
       }
       if (other == null) {
@@ -271,6 +281,11 @@ public final class ComparisonManager {
     }
   }
 
+  private static boolean isSwitching(SourceGeneration source) {
+    DataVersion staged = source.findStagedVersion();
+    return staged != null && staged.state() == DataVersion.State.SWITCHING;
+  }
+
   private static GenerationComparison createRequest(CatalogEditor editor, SourceGeneration source) {
     ComparisonState state = getState(editor, source.id());
     DataVersion served = source.getServedVersion();
@@ -285,7 +300,8 @@ public final class ComparisonManager {
             .reduce(NEVER, Math::min),
         editor.getProgress(source.id()).computeHistoryMicros(),
         served.number() >= state.firstDeletionNumber() ? served.asOfMicros() : NONE,
-        served.number());
+        served.number(),
+        state.initialLoadMicros());
   }
 
   private static List<Integer> listSameKeyIds(CatalogEditor editor, SourceGeneration target) {
