@@ -1,9 +1,13 @@
-# Backdated rows of a later load are not compared (open)
+# Backdated rows of a later load were not compared
 
 **Found by** an independent tester of the latest fixes.
 
-**Symptom.** Two generations that do not feed each other get the same replace load, with rows of two hours ago and an as-of time of one hour ago. A second load of the newer one alone adds and changes rows that are dated before that as-of time. The rollback passes, and the older generation lacks them.
+**Symptom.** Two generations that do not feed each other got the same replace load. A second load of the newer one alone added and changed rows that were dated before the first one's as-of time. The rollback passed, and the older generation lacked them.
 
-**Cause.** `TableComparison.isRequired` ignores every row up to the target's as-of time. Only deleted keys are judged by the order of the loads.
+**Cause.** `TableComparison.isRequired` ignored every row up to the target's as-of time.
 
-**Fix.** None yet, for lack of time, and there is no test. `findOtherRow` could date such a row just after the target's as-of time if the other load is later and not the initial one, as it does for deletes.
+**Fix.** The rows of the other generation's snapshot count if it has a higher data version number or a later as-of time. The shard reports them as dated just after the target's snapshot, so the registry's rules stay.
+
+**Test.** `GenerationComparisonTest.backdatedRowsOfALaterLoadAreMissed` and `backdatedRowsStayMissedAfterAReloadOfTheOldExportUntilTheirLoadIsRolledBack`.
+
+**Cost.** A job that loads different keys into two generations makes the one that it loads first lag. The refusal gives the target's as-of time as the rows' date. Of two snapshots with equal as-of times, the one loaded last counts as the right one, even if it is the older file.
