@@ -150,6 +150,24 @@ class LastingFaultTest extends SourceClusterFixture {
     assertWritesSucceedWithin(20_000);
   }
 
+  /** In a ring of 12 nodes, neither of the two is among the four that follow the other. */
+  @Test
+  @ExpectedToFail("partly-cut-node-returns")
+  void nodeWithOneCutLinkStaysExcludedAfterItsReplacement() {
+    startCluster(12);
+    new RandomPlacement(cluster).addCachesEverywhere();
+    runForMillis(3000);
+    cutLink(getStore(1).getHost(), getStore(4).getHost());
+    writeForSeconds(20);
+
+    for (int second = 0; second < 60; second++) {
+      assertWritesSucceedWithin(1000);
+      assertThat(cluster.getImage().isLive("store-1") && cluster.getImage().isLive("store-4"))
+          .as("both ends of the cut link are live after %d s", 20 + second)
+          .isFalse();
+    }
+  }
+
   @Test
   void unreachableNodeReturnsWhenItsLinksDo() {
     startCluster(3);
