@@ -152,7 +152,6 @@ class LastingFaultTest extends SourceClusterFixture {
 
   /** In a ring of 12 nodes, neither of the two is among the four that follow the other. */
   @Test
-  @ExpectedToFail("partly-cut-node-returns")
   void nodeWithOneCutLinkStaysExcludedAfterItsReplacement() {
     startCluster(12);
     new RandomPlacement(cluster).addCachesEverywhere();

@@ -49,9 +49,9 @@ public final class SilenceDetector {
   }
 
   /**
-   * Ends a tick. A node that is marked failed also probes the peers that it would rejoin. A live
-   * one with a silent peer probes others, so that the registry can tell which of the two is cut
-   * off.
+   * Ends a tick. A node that is marked failed also probes the peers that it would rejoin, and those
+   * that it has found silent, with which it could share a shard again. A live one with a silent
+   * peer probes others, so that the registry can tell which of the two is cut off.
    */
   public void tick(ClusterImage image, String selfId) {
     isFailed = image.nodes().containsKey(selfId) && !image.isLive(selfId);
@@ -61,6 +61,7 @@ public final class SilenceDetector {
         probedIds = listProbedPeers(image, selfId);
       }
       awaitedIds.addAll(probedIds);
+      awaitedIds.addAll(listSilentPeers());
     } else if (awaitedIds.stream()
         .anyMatch(nodeId -> silentTicksByNodeId.getOrDefault(nodeId, 0) > PROBE_DELAY_TICKS)) {
       awaitedIds.addAll(PeerLinks.listFollowingPeers(image, selfId, PROBED_PEER_COUNT));
