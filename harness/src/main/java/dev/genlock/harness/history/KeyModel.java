@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +36,17 @@ final class KeyModel {
   private final Map<Long, Operation> correctionsByNumber = new HashMap<>();
   private final Map<Integer, Integer> lastChangeIdsByVersion = new HashMap<>();
   private final List<SentRow> sentRows = new ArrayList<>();
-  private final List<VersionTimeline.Switch> switches = new ArrayList<>();
+
+  /** The times at which the order of a correction and a row or version changes. */
+  private final SortedSet<Long> boundaryMicros = new TreeSet<>();
+
   private final List<Action<KeyState>> actions = new ArrayList<>();
 
   /** The event time of a write or correction. */
   private record SentRow(Operation operation, long eventTimeMicros) {}
+
+  /** Whether a correction has revoked a row's event time. */
+  private record Revocation(boolean isCertain, boolean isPossible) {}
 
   /** Whether a written row can be counted as superseded, and whether it can be left uncounted. */
   static final class WriteOutcomes {
@@ -72,6 +80,7 @@ final class KeyModel {
     correctionsByNumber.put(correction.number(), operation);
     RowWrite row = correction.row();
     sentRows.add(new SentRow(operation, row.eventTimeMicros()));
+    boundaryMicros.add(row.eventTimeMicros());
     boolean overlapsErasure = erasures.stream().anyMatch(erasure -> overlap(erasure, operation));
     long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
     addAction(
@@ -112,15 +121,11 @@ final class KeyModel {
     if (servedMicros <= Math.max(eventMicros, earliestMicros)) {
       return List.of(Math.max(eventMicros, servedMicros));
     }
-    return Stream.of(
-            Stream.of(earliestMicros, servedMicros),
-            sentRows.stream().map(SentRow::eventTimeMicros),
-            switches.stream()
-                .map(change -> change.version().asOfMicros())
-                .flatMap(micros -> Stream.of(micros, micros + 1)))
-        .flatMap(times -> times)
-        .filter(
-            micros -> micros >= earliestMicros && micros <= Math.min(latestMicros, servedMicros))
+    long lastMicros = Math.min(latestMicros, servedMicros);
+    return Stream.concat(
+            Stream.of(earliestMicros, servedMicros).filter(micros -> micros <= lastMicros),
+            boundaryMicros.tailSet(earliestMicros).stream()
+                .takeWhile(micros -> micros <= lastMicros))
         .map(micros -> Math.max(micros, eventMicros))
         .filter(micros -> micros == servedMicros || micros > state.version().asOfMicros())
         .distinct()
@@ -130,8 +135,10 @@ final class KeyModel {
   /** The result is complete after {@link #findMismatch}. */
   WriteOutcomes addWrite(Operation operation, RowWrite row) {
     sentRows.add(new SentRow(operation, row.eventTimeMicros()));
+    boundaryMicros.add(row.eventTimeMicros());
     WriteOutcomes reportedOutcomes = new WriteOutcomes();
     boolean mayBeErased = mayBeErased(operation, row);
+    Map<Long, Revocation> revocationsByNumber = new HashMap<>();
     long lowestFloorMicros = retention.getLowestFloorMicros(operation.invokeNanos());
     long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
     addAction(
@@ -143,16 +150,18 @@ final class KeyModel {
               nowNanos <= getDeadlineNanos(operation) ? reportedOutcomes : new WriteOutcomes();
           List<KeyState> results = new ArrayList<>();
           StoredRow stored = new StoredRow(row);
-          Operation revocation = correctionsByNumber.get(state.revocationNumber());
+          Revocation revocation =
+              revocationsByNumber.computeIfAbsent(
+                  state.revocationNumber(), number -> computeRevocation(row, number));
           boolean mustIgnore =
               stored.orderMicros() < lowestFloorMicros
                   || stored.orderMicros() <= state.expiredThroughMicros()
                   || isErased(state, row)
-                  || (revocation != null && isSavedBefore(row, revocation));
+                  || revocation.isCertain;
           if (mustIgnore
               || mayBeErased
               || stored.orderMicros() < highestFloorMicros
-              || (revocation != null && mayBeSavedBefore(row, revocation))) {
+              || revocation.isPossible) {
             results.add(state);
             outcomes.canBeSuperseded = true;
           }
@@ -164,6 +173,13 @@ final class KeyModel {
           return results;
         });
     return reportedOutcomes;
+  }
+
+  private Revocation computeRevocation(RowWrite row, long correctionNumber) {
+    Operation correction = correctionsByNumber.get(correctionNumber);
+    return correction == null
+        ? new Revocation(false, false)
+        : new Revocation(isSavedBefore(row, correction), mayBeSavedBefore(row, correction));
   }
 
   /**
@@ -223,7 +239,7 @@ final class KeyModel {
   void addSwitch(VersionTimeline.Switch change, @Nullable RowWrite fileRow) {
     Operation operation = change.operation();
     Version version = change.version();
-    switches.add(change);
+    boundaryMicros.addAll(List.of(version.asOfMicros(), version.asOfMicros() + 1));
     lastChangeIdsByVersion.merge(version.number(), version.changeId(), Math::max);
     IntPredicate isRestoredLater =
         number -> lastChangeIdsByVersion.getOrDefault(number, 0) > version.changeId();
