@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.control.NodeCapabilities;
@@ -14,6 +15,7 @@ import dev.genlock.simulator.machine.SimulatedLoop;
 import dev.genlock.simulator.machine.SimulatedProcess;
 import dev.genlock.simulator.machine.WriteFault;
 import dev.genlock.store.archive.MemoryArchiveFiles;
+import dev.genlock.store.lease.Lease;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.node.StoreNode;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,6 +49,7 @@ final class SimulatedStoreServer implements Server {
   /** The time in which a node frees a dropped table and reports that to the registry. */
   private static final long MEMORY_RELEASE_NANOS = 1_000_000_000;
 
+  private static final long REPORT_POLL_NANOS = 10_000_000;
   private static final int BALLAST_ROW_BYTES = 32 << 10;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
   private static final long MAX_WORKER_NANOS = 20_000_000;
@@ -70,6 +74,7 @@ final class SimulatedStoreServer implements Server {
   private int diskCount;
   private ClusterImage savedImage = ClusterImage.EMPTY;
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
+  private Supplier<@Nullable Lease> newestLease = () -> null;
   private Consumer<Runnable> announceStop = Runnable::run;
   private Collection<byte[]> archivedBlocks = List.of();
 
@@ -171,6 +176,7 @@ final class SimulatedStoreServer implements Server {
           node.start();
           if (process.isRunning()) {
             newestImage = node::getImage;
+            newestLease = node::getLease;
             announceStop =
                 onLeft ->
                     loop.execute(
@@ -238,9 +244,40 @@ final class SimulatedStoreServer implements Server {
       ballast.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
     }
     cluster.scheduler.trace(host.getName(), () -> "uses " + memory.getUsedBytes() + " bytes");
-    cluster.scheduler.schedule(durationNanos, ballast::drop);
+    cluster.scheduler.schedule(
+        durationNanos,
+        () -> {
+          ballast.drop();
+          awaitMemoryReport(fraction, createRenewalCheck());
+        });
     long endNanos = cluster.scheduler.takeTimestampNanos() + durationNanos + MEMORY_RELEASE_NANOS;
     memoryFaultEndNanosByFraction.merge(fraction, endNanos, Math::max);
+  }
+
+  /**
+   * Extends a memory fault for as long as another fault keeps a live node from reporting its end.
+   * The registry rightly decides by the newest report that it has.
+   */
+  private void awaitMemoryReport(double fraction, BooleanSupplier hasRenewed) {
+    if (cluster.getImage().isLive(host.getName()) && !hasRenewed.getAsBoolean()) {
+      long endNanos = cluster.scheduler.getNowNanos() + REPORT_POLL_NANOS;
+      memoryFaultEndNanosByFraction.merge(fraction, endNanos, Math::max);
+      cluster.scheduler.schedule(REPORT_POLL_NANOS, () -> awaitMemoryReport(fraction, hasRenewed));
+    }
+  }
+
+  /** Returns a check of whether a lease request that is sent from now on has been granted. */
+  private BooleanSupplier createRenewalCheck() {
+    SimulatedProcess process = host.findProcess();
+    Supplier<@Nullable Lease> currentLease = newestLease;
+    long deadlineNanos = process == null ? 0 : process.getNanoTime() + LeaseTimes.LEASE_NANOS;
+    return () -> {
+      Lease lease = newestLease.get();
+      boolean hasRestarted = !newestLease.equals(currentLease);
+      return lease != null
+          && lease.epoch() > 0
+          && (hasRestarted || (process != null && lease.isValid(deadlineNanos)));
+    };
   }
 
   boolean hasFilledMemory(double fraction, long sinceNanos) {

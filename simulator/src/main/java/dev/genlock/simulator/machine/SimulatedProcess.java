@@ -68,7 +68,7 @@ public final class SimulatedProcess {
     stopActions.forEach(Runnable::run);
   }
 
-  long getNanoTime() {
+  public long getNanoTime() {
     return originNanos + (long) ((host.scheduler.getNowNanos() - startNanos) * clockRate);
   }
 
