@@ -14,6 +14,9 @@ It did not answer meanwhile, so the nodes turned to the followers, which took th
 | 3 | 16 | 6 | 4.5 s, none |
 | 5 | 46.5 | 15 | 4.5 s, none |
 
+On real processes on a busy machine, all nodes were killed and one store node stayed down. In one run each, the first write followed the registry's start after 24 s without the fix and 19 s with it, and followers started 5 and 2 elections.
+Those two began before the first leader had taken over, which this fix does not cover.
+
 **Test.** `LastingFaultTest.restartOfMostStoresCausesNoElection`, the same with five voters, and `registryLeaderWhoseDiskHangsWhileAllStoresRestartIsReplaced`.
 
 **Cost.** One small frame for each attempt to register.

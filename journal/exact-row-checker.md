@@ -15,4 +15,7 @@
 On the classes of 0.2.0, the first three rules and the checks of as-of times and fed rollbacks fail 19 of the 40 seeds from 41000000.
 The complete checker and scenario of 2fb77f26, run on the server, client and simulator of 5726c125, fail 21 of the 40 seeds from 73000000. The first violation is a load sealed below an earlier retention's floor in 19, an erasure dated before a stored row in one, and a fed generation's wrong version in one.
 
+**Cost.** A key's states multiply by the corrections that may have been its last revoking one, because they never merge. One key of a `genlock verify` history of 12 minutes had 3,818 states with 14 such corrections, and its check had not ended after 2 minutes on a busy machine.
+Each step no longer scans all rows of the key. Merging those states was not tried.
+
 The simulator's rows are at most 3 s ahead, so it rarely corrects a future row. `RowModelTest` does that often, on one key; it passed 2,000 seeds, of which CI runs 300.
