@@ -250,6 +250,20 @@ class CorrectionTest {
     assertThat(shard.read(1)).isEqualTo(2.0);
   }
 
+  /** All rows are written between the survey that dates the erasure and its commit. */
+  @Test
+  @ExpectedToFail("erasure-forgets-revoked-future-row")
+  void mergeRestoresNoRevokedRowAfterItsCorrectionWasErased() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.replace(900);
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.addErasure(1, 1_000_000_000, true);
+    shard.runUntilIdle();
+
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isNull();
+  }
+
   @Test
   void correctionIsKeptUntilTheRowThatItRevokedHasExpired() {
     shard.changeSource(
