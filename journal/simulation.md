@@ -65,3 +65,21 @@ Three of the last run's 15 machines had not finished when it was stopped, and I 
 
 At dc04ee25 the simulator caught all 75 mutations that name no test. Four needed hundreds of seeds: `admission-fence` (496), `scan-decided-wait` (591), `reshard-fence-wait` (634) and `reshard-forward-archived` (1080).
 The 76 mutations that name a test were not run again at that commit.
+
+## Lasting cuts
+
+A quarter of the seeds cut one direction or one port until 25 s after the other faults (`LastingCut`). Their random calls also run longer, which found more than the cuts did.
+Each figure counts the seeds of one intermediate commit, on a shared machine. A seed took about 2.7 CPU-seconds without a cut, and 4.4 with one.
+
+| Seeds | Failures | Causes |
+|---|---:|---|
+| Over 1,000 without a cut | 0 | |
+| 300, all cut | 31 | 18 by [a blocked client port](bug-unreachable-client-port-blocks-writes.md); one by [repeated elections](bug-deferred-registrations-cause-elections.md); 11 without a connected majority; one not analysed |
+| About 2,500, all cut | 9 | Three by [a withdrawn route](bug-withdrawn-route-of-stopped-view-is-unavailable.md); one by [a node that returned](bug-partly-cut-node-returns.md); two each by the checker's models of [routes](bug-route-model-restores-left-inactive-route.md) and [expiry](bug-key-model-expires-hidden-write.md); one by saturation |
+| About 2,500, a quarter cut | 2 | The rule of [memory refusals](exact-row-checker.md); [an erased correction](bug-erasure-forgets-revoked-future-row.md) |
+
+The first form of the rule was narrowed three times.
+
+- If the other faults have shrunk `durable` to the cut node and restarted ones, no majority is current, as in `staggered-power-loss`. Such a seed checks no call. The cut node may then be excluded although it is a shard's only reader, which also stops its reads.
+- Writes are not checked while a client port is blocked.
+- Entries of 256 bytes with a lead of 255 ms saturated a hot shard, whose writes took 14 s with all its replicas connected. Only seeds with larger batches get a cut.
