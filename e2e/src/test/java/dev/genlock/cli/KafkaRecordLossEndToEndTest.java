@@ -400,4 +400,26 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
       server.stop(0);
     }
   }
+
+  @Test
+  @ExpectedToFail("checkpoint-passes-consecutive-rejections")
+  void correctedOptionsReadTheRejectedRecordsThatACheckpointHadPassed() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 200, 2);
+    KafkaIngester misconfigured = startIngester(null);
+    for (int key = 0; key <= 100; key++) {
+      sendValue(0, formatRow(key, now, 1).replace("\"" + now + "\"", "" + now.getEpochSecond()));
+      if (key == 50) {
+        waitUntilCaughtUp(52);
+      }
+    }
+    assertThat(misconfigured.getTermination()).failsWithin(TIMEOUT);
+
+    startIngester(EpochUnit.S);
+
+    waitUntilCaughtUp(102);
+    assertThat(List.of(readValue(0), readValue(100), readValue(200)))
+        .containsExactly(1.0, 1.0, 2.0);
+    assertPromotable();
+  }
 }
