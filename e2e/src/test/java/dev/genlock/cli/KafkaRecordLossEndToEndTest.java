@@ -402,7 +402,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("checkpoint-passes-consecutive-rejections")
   void correctedOptionsReadTheRejectedRecordsThatACheckpointHadPassed() throws Exception {
     createTopic(1, Map.of());
     sendRow(0, 200, 2);

@@ -70,6 +70,8 @@ public final class KafkaIngester implements AutoCloseable {
     }
   }
 
+  private record DatedCheckpoint(Checkpoint checkpoint, Instant watermark) {}
+
   private final GenlockClient client;
   private final IngestSettings settings;
   private final TopicReader reader;
@@ -98,6 +100,7 @@ public final class KafkaIngester implements AutoCloseable {
   private @Nullable Instant unsavedStartTime;
   private long nextBatchNanos = System.nanoTime();
   private long consecutiveRejectionCount;
+  private @Nullable DatedCheckpoint checkpointBeforeRejections;
   private boolean isFinalCheckpoint;
 
   /** Bounds the reread records that count as rejected, as other options may have saved them. */
@@ -209,6 +212,7 @@ public final class KafkaIngester implements AutoCloseable {
         boolean isSaved = false;
         while (!stopping) {
           sampleEndOffsets();
+          captureCheckpointBeforeRejections();
           isSaved = copyRecords();
           if (isSaved && !stopping) {
             saveProgress();
@@ -355,6 +359,34 @@ public final class KafkaIngester implements AutoCloseable {
     }
   }
 
+  private void captureCheckpointBeforeRejections() {
+    Map<String, Long> positions = reader.getPositions();
+    Instant watermark = watermarks.computeWatermark(positions);
+    if (consecutiveRejectionCount == 0 && watermark != null && !positions.isEmpty()) {
+      checkpointBeforeRejections = new DatedCheckpoint(captureCheckpoint(), watermark);
+    }
+  }
+
+  /** Lets a process with corrected options read the rejected records that checkpoints passed. */
+  private void restoreCheckpointBeforeRejections() {
+    DatedCheckpoint earlier = checkpointBeforeRejections;
+    if (earlier == null || savedPositions.isEmpty()) {
+      return;
+    }
+    Checkpoint checkpoint = earlier.checkpoint();
+    Map<String, Long> positions = checkpoint.positions();
+    if (!positions.equals(savedPositions)
+        && savedPositions.entrySet().stream()
+            .allMatch(
+                later ->
+                    positions.getOrDefault(later.getKey(), Long.MAX_VALUE) <= later.getValue())) {
+      checkpoint.bases().addAll(reader.getCreatedTimeBases());
+      checkpoint.addTopicMarker(
+          CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros());
+      tryCheckpoint(checkpoint, earlier.watermark());
+    }
+  }
+
   private Checkpoint captureCheckpoint() {
     Map<String, Long> positions = reader.getPositions();
     Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
@@ -458,6 +490,7 @@ public final class KafkaIngester implements AutoCloseable {
     String reason = (position + ": " + error.getMessage()).replaceAll("\\p{Cntrl}", " ");
     reason = reason.substring(0, Math.min(reason.length(), Names.MAX_TEXT_LENGTH));
     if (++consecutiveRejectionCount > settings.maxConsecutiveRejections()) {
+      restoreCheckpointBeforeRejections();
       throw GenlockException.invalidArgument(
           ("%d consecutive records are undecodable, the last at %s. Correct the options, or raise"
                   + " --max-consecutive-rejections to continue without these records.")
