@@ -313,4 +313,24 @@ class DataVersionContinuityTest extends DataVersionFixture {
     call(new AdminRequest.CollectGarbage());
     assertThat(host.getImage().sources()).hasSize(1);
   }
+
+  @Test
+  @ExpectedToFail("upgrade-forgets-rows-missed-after-revert")
+  void upgradeCountsTheOlderRowsAfterTheNewestOfAGenerationThatWasLeft() {
+    host.resetImage(ClusterVersion.INITIAL);
+    applySource(SETTINGS);
+    applySource(SETTINGS + ", revision: v2");
+    push(2);
+    applySource(SETTINGS);
+    manifest = createManifest("prep@2:*");
+    advanceTime(MINUTE);
+    push(1);
+    advanceTime(MINUTE);
+
+    call(new AdminRequest.UpgradeCluster());
+    assertGateClosed("older generation 1");
+
+    replace(2, getNow());
+    assertGateOpen();
+  }
 }

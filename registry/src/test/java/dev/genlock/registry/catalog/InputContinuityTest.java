@@ -383,4 +383,14 @@ class InputContinuityTest extends ContinuityFixture {
     checkpointRange(1, "task", "0", 20, 30);
     assertNotMaintained("gap");
   }
+
+  @Test
+  @ExpectedToFail("first-stream-starts-after-snapshot")
+  void firstStreamThatStartsAtTheSealLeavesAGapSinceTheSnapshot() {
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), true);
+
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+
+    assertNotMaintained("gap");
+  }
 }
