@@ -315,7 +315,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("upgrade-forgets-rows-missed-after-revert")
   void upgradeCountsTheOlderRowsAfterTheNewestOfAGenerationThatWasLeft() {
     host.resetImage(ClusterVersion.INITIAL);
     applySource(SETTINGS);

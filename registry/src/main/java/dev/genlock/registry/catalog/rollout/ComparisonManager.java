@@ -122,6 +122,9 @@ public final class ComparisonManager {
       if (routedIds.contains(id)
           || !Objects.equals(editor.sources.currentIds().get(source.definition().name()), id)) {
         requireOlderRows(editor, id);
+        // Its producer may have left it already, at any time after its newest row.
+        long newestMicros = editor.getProgress(id).newestEventMicros();
+        edit(editor, id, comparison -> comparison.requireOlderRows(newestMicros));
       }
     }
     for (int id : sourceIds) {
