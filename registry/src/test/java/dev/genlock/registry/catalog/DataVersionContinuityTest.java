@@ -176,6 +176,32 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
+  @ExpectedToFail("upgraded-archive-precedes-required-load")
+  void initialLoadThatWasRequiredBeforeTheUpgradeCannotBeRolledBack() {
+    host.resetImage(ClusterVersion.INITIAL);
+    applySource("initial_load: none, max_lag: never");
+    replace(1, getNow());
+    applySource("initial_load: required, max_lag: never");
+    call(new AdminRequest.UpgradeCluster());
+
+    assertRefused(ErrorCode.GENERATION_NOT_READY, new AdminRequest.RollBackSource("stats", 1, null))
+        .contains("never had its initial load");
+  }
+
+  @Test
+  @ExpectedToFail("reverted-initial-load-blocks-data-rollback")
+  void initialLoadThatIsNoLongerRequiredCanBeRolledBack() {
+    applySource("initial_load: none, max_lag: never");
+    replace(1, getNow());
+    applySource("initial_load: required, max_lag: never");
+    applySource("initial_load: none, max_lag: never");
+
+    rollBackSource(1, null);
+
+    assertThat(getServedNumber(1)).isZero();
+  }
+
+  @Test
   void initialLoadCannotBecomeRequiredWhileARollbackUndoesIt() {
     applySource("initial_load: none, max_lag: never");
     replace(1, getNow());
