@@ -176,7 +176,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("upgraded-archive-precedes-required-load")
   void initialLoadThatWasRequiredBeforeTheUpgradeCannotBeRolledBack() {
     host.resetImage(ClusterVersion.INITIAL);
     applySource("initial_load: none, max_lag: never");
@@ -189,7 +188,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("reverted-initial-load-blocks-data-rollback")
   void initialLoadThatIsNoLongerRequiredCanBeRolledBack() {
     applySource("initial_load: none, max_lag: never");
     replace(1, getNow());

@@ -1,8 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
@@ -81,10 +79,15 @@ public final class DataVersionManager {
             expiresAt);
   }
 
-  /** Keeps rollbacks from the archived versions that had no load, which is now required. */
-  static void requireLoadedArchives(CatalogEditor editor, SourceGeneration source) {
+  /**
+   * Keeps rollbacks from the archived versions that had no load, which is now required.
+   *
+   * @return false if a rollback to one of them is running already
+   */
+  static boolean requireLoadedArchives(CatalogEditor editor, SourceGeneration source) {
     String name = source.definition().name();
     DataVersion staged = source.findStagedVersion();
+    boolean isRestoring = false;
     for (DataHistory.Version version : editor.getDataHistory(name).versions()) {
       DataHistory.Archive archive = version.archive();
       if (version.sourceId() != source.id()
@@ -92,12 +95,7 @@ public final class DataVersionManager {
           || archive.proofs().snapshotMicros() != SourceProgress.NONE) {
         continue;
       }
-      if (staged != null && staged.number() == version.number()) {
-        throw new GenlockException(
-            ErrorCode.CONFLICT,
-            "initial_load of source %1$s cannot become required, because a rollback is undoing its load; run 'genlock load %1$s --mode replace' first"
-                .formatted(editor.getSourceName(source.id())));
-      }
+      isRestoring |= staged != null && staged.number() == version.number();
       DataHistory.Archive incomplete =
           new DataHistory.Archive(
               archive.timeMicros(),
@@ -106,6 +104,7 @@ public final class DataVersionManager {
               archive.byteCount());
       editor.editDataHistory(name, history -> history.withVersion(version.withArchive(incomplete)));
     }
+    return !isRestoring;
   }
 
   /**

@@ -157,7 +157,12 @@ public final class DefinitionManager {
         || !editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return;
     }
-    DataVersionManager.requireLoadedArchives(editor, source);
+    if (!DataVersionManager.requireLoadedArchives(editor, source)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "initial_load of source %1$s cannot become required, because a rollback is undoing its load; run 'genlock load %1$s --mode replace' first"
+              .formatted(editor.getSourceName(source.id())));
+    }
     if (editor.getProgress(source.id()).snapshotMicros() != SourceProgress.NONE) {
       return;
     }

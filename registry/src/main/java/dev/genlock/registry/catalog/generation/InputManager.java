@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.registry.catalog.continuity.Deliveries;
@@ -38,6 +39,9 @@ public final class InputManager {
             Long floorMicros = editor.getSource(id).expiredBeforeMicros();
             if (floorMicros != null) {
               editor.editProgress(id, converted -> converted.recordRetentionChange(floorMicros));
+            }
+            if (editor.getSource(id).definition().initialLoad() == InitialLoad.REQUIRED) {
+              DataVersionManager.requireLoadedArchives(editor, editor.getSource(id));
             }
             convertedIds.add(id);
           }

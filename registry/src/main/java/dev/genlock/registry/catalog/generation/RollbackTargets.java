@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterVersion;
@@ -166,7 +167,10 @@ final class RollbackTargets {
                                     archived.reversed().stream()
                                         .map(DataVersion::number)
                                         .toList()))));
-    if (!DataVersionManager.getArchive(editor, source, target).proofs().complete()) {
+    boolean needsLoad =
+        source.definition().initialLoad() != InitialLoad.NONE
+            || !editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
+    if (needsLoad && !DataVersionManager.getArchive(editor, source, target).proofs().complete()) {
       throw new GenlockException(
           ErrorCode.GENERATION_NOT_READY,
           ("data version %d of %s never had its initial load, so its rows would be served as missing;"
