@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -69,6 +70,21 @@ class SalvagedCatalogTest extends RestoreFixture {
     target.getStatus();
 
     assertThat(target.host.lastStatusRequest.generations().getLast().deletionMicros())
+        .isEqualTo(Timestamps.toMicros(asOf));
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-backdated-rows")
+  void backdatedRowsOfALoadAfterTheCatalogAreCompared() {
+    apply(formatSource(SETTINGS + ", revision: other"));
+    byte[] catalog = exportCatalog(this);
+    Instant asOf = getNow();
+    replace(2, asOf);
+
+    restoreWithCurrentLayout(catalog);
+    target.getStatus();
+
+    assertThat(target.host.lastStatusRequest.generations().getLast().replacedMicros())
         .isEqualTo(Timestamps.toMicros(asOf));
   }
 
