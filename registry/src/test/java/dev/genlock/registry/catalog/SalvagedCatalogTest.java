@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -74,7 +73,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-backdated-rows")
   void backdatedRowsOfALoadAfterTheCatalogAreCompared() {
     apply(formatSource(SETTINGS + ", revision: other"));
     byte[] catalog = exportCatalog(this);

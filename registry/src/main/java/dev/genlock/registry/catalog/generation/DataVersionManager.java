@@ -129,7 +129,7 @@ public final class DataVersionManager {
       editor.editProgress(sourceId, progress -> progress.addGap(gap));
     }
     if (number > served.number()) {
-      recordUnseenLoad(editor, sourceId, number);
+      recordUnseenLoad(editor, sourceId);
     }
     String name = source.definition().name();
     if (number != 0 || editor.dataHistories.containsKey(name)) {
@@ -142,13 +142,19 @@ public final class DataVersionManager {
     }
   }
 
-  /** Records a load that is later than a restored catalog as one that may have deleted rows. */
-  static void recordUnseenLoad(CatalogEditor editor, int sourceId, int number) {
+  /**
+   * Records the served version's load, which a restored catalog lacks, as one that deleted rows.
+   */
+  static void recordUnseenLoad(CatalogEditor editor, int sourceId) {
     if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
         && editor.getProgress(sourceId).deliveries() != null) {
+      DataVersion served = editor.getSource(sourceId).getServedVersion();
       editor.editProgress(
           sourceId,
-          progress -> progress.editComparison(comparison -> comparison.recordDeletion(number)));
+          progress -> {
+            progress.recordReplace(served.asOfMicros());
+            progress.editComparison(comparison -> comparison.recordDeletion(served.number()));
+          });
     }
   }
 

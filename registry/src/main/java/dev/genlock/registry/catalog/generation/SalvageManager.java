@@ -187,7 +187,7 @@ public final class SalvageManager {
       editor.sources = editor.sources.withCurrent(source.id());
     }
     if (isLaterLoad) {
-      DataVersionManager.recordUnseenLoad(editor, source.id(), version.number());
+      DataVersionManager.recordUnseenLoad(editor, source.id());
     }
     int lastNumber = source.dataVersions().stream().mapToInt(DataVersion::number).max().orElse(0);
     editor.editDataHistory(
