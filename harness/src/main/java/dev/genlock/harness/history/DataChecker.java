@@ -58,6 +58,7 @@ final class DataChecker {
     new VersionTimeline(history, report).listSwitches().forEach(this::addSwitch);
     forEachCall(
         SetRetention.class, (call, change) -> getRetention(change.source()).addChange(call));
+    forEachCall(Replace.class, (_, load) -> addIfFirstLoad(load));
     forEachCall(Replace.class, this::checkAsOfTime);
     forEachCall(
         Lookup.class,
@@ -102,6 +103,23 @@ final class DataChecker {
         && !operation.hasUnknownOutcome()
         && operation.error() != ErrorCode.CLOCK_SKEW) {
       report.accept(new Violation(Promise.P7, "a READY generation was refused", operation));
+    }
+  }
+
+  private void addIfFirstLoad(Replace load) {
+    if (load.version() == 1
+        && history.operations().stream()
+            .filter(
+                operation -> operation.succeeded() && operation.completeNanos() < load.beginNanos())
+            .noneMatch(
+                operation ->
+                    switch (operation.call()) {
+                      case Push push -> push.source().name().equals(load.source().name());
+                      case Correction correction ->
+                          correction.source().name().equals(load.source().name());
+                      default -> false;
+                    })) {
+      listFedGenerations(load.source()).forEach(fed -> getRetention(fed).addFirstLoad(load));
     }
   }
 

@@ -11,6 +11,9 @@ final class RetentionTimeline {
   private final long errorMicros;
   private final List<Operation> changes = new ArrayList<>();
 
+  /** The changes before this index may have left no floor. */
+  private int firstFloorIndex;
+
   RetentionTimeline(History history) {
     errorMicros = history.getClusterTimeErrorMicros();
   }
@@ -20,6 +23,17 @@ final class RetentionTimeline {
     // An apply that keeps the retention is no change.
     if (changes.isEmpty() || !changes.getLast().call().equals(change.call())) {
       changes.add(change);
+    }
+  }
+
+  /** Adds a load that began before the source had a write. It removes a floor that it precedes. */
+  void addFirstLoad(DataCall.Replace load) {
+    for (int index = firstFloorIndex + 1; index < changes.size(); index++) {
+      if (changes.get(index).invokeNanos() < load.stagedNanos()
+          && load.asOfMicros()
+              < getFloorMicros(index - 1, load.stagedNanos() / 1000 + errorMicros)) {
+        firstFloorIndex = index;
+      }
     }
   }
 
@@ -73,7 +87,7 @@ final class RetentionTimeline {
   /** Returns the floor that every node has reached at {@code timeNanos}. */
   long getLowestFloorMicros(long timeNanos) {
     long floorMicros = Long.MIN_VALUE;
-    for (int index = 0; index < changes.size(); index++) {
+    for (int index = firstFloorIndex; index < changes.size(); index++) {
       long endMicros = timeNanos / 1000;
       if (index + 1 < changes.size()) {
         endMicros = Math.min(endMicros, changes.get(index + 1).invokeNanos() / 1000);
@@ -94,7 +108,7 @@ final class RetentionTimeline {
    */
   long getLengthenedFloorMicros(long timeNanos) {
     long floorMicros = Long.MIN_VALUE;
-    for (int index = 1; index < changes.size(); index++) {
+    for (int index = firstFloorIndex + 1; index < changes.size(); index++) {
       long changeMicros = changes.get(index).invokeNanos() / 1000 - errorMicros;
       long previousFloorMicros = getFloorMicros(index - 1, changeMicros);
       if (changes.get(index).completeNanos() < timeNanos

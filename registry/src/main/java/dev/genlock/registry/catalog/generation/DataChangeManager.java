@@ -74,11 +74,10 @@ public final class DataChangeManager {
               "%s started a newer %s of %s"
                   .formatted(caller, kind, editor.getSourceName(source.id()))));
     }
-    RetentionRules.clearUnusedFloors(editor, request.source(), evidence);
     DataChange change =
         switch (request) {
           case AdminRequest.BeginReplace replace ->
-              stageLoad(editor, editor.getSource(source.id()), replace, caller, report);
+              stageLoad(editor, editor.getSource(source.id()), replace, caller, report, evidence);
           case AdminRequest.RollBackSource rollback ->
               stageRollback(editor, editor.getSource(source.id()), rollback, caller, report);
         };
@@ -91,7 +90,8 @@ public final class DataChangeManager {
       SourceGeneration source,
       AdminRequest.BeginReplace request,
       String caller,
-      MemoryReport report) {
+      MemoryReport report,
+      Evidence evidence) {
     SourceManager.checkTime(editor, "as_of", request.asOf());
     SourceManager.checkTime(editor, "newest_event_time", request.newestEventTime());
     SourceManager.checkSize("row_count", request.rowCount());
@@ -110,6 +110,7 @@ public final class DataChangeManager {
     if (!(maxDeleteFraction >= 0 && maxDeleteFraction <= 1)) {
       throw invalidArgument("max_delete_fraction is " + maxDeleteFraction + "; expected 0 to 1");
     }
+    RetentionRules.clearUnusedFloors(editor, request.source(), Timestamps.toMicros(asOf), evidence);
     String missingWrites =
         DataVersionManager.describeMissingWrites(
             editor, SourceManager.getFedIds(source), Timestamps.toMicros(asOf));

@@ -60,10 +60,11 @@ final class RetentionRules {
   }
 
   /**
-   * Removes the floors of earlier retentions if no generation of the source has ever had a write,
-   * so that they cannot have removed one.
+   * Removes the floors of earlier retentions that follow {@code asOfMicros}, if no generation of
+   * the source has ever had a write, so that they cannot have removed one.
    */
-  static void clearUnusedFloors(CatalogEditor editor, String sourceName, Evidence evidence) {
+  static void clearUnusedFloors(
+      CatalogEditor editor, String sourceName, long asOfMicros, Evidence evidence) {
     List<Integer> sourceIds = editor.sources.getUnretiredIds(sourceName);
     // The writes of a retired generation, which may have fed the others, are unknown.
     if (sourceIds.size() != editor.sources.getLastNumber(sourceName)
@@ -73,7 +74,8 @@ final class RetentionRules {
     }
     for (int sourceId : sourceIds) {
       SourceGeneration source = editor.getSource(sourceId);
-      if (source.expiredBeforeMicros() != null) {
+      Long floorMicros = source.expiredBeforeMicros();
+      if (floorMicros != null && floorMicros > asOfMicros) {
         editor.image.sources.put(source.withoutExpiredBeforeMicros());
       }
     }
