@@ -29,9 +29,9 @@ final class RetentionTimeline {
   /** Adds a load that began before the source had a write. It removes a floor that it precedes. */
   void addFirstLoad(DataCall.Replace load) {
     for (int index = firstFloorIndex + 1; index < changes.size(); index++) {
-      if (changes.get(index).invokeNanos() < load.stagedNanos()
-          && load.asOfMicros()
-              < getFloorMicros(index - 1, load.stagedNanos() / 1000 + errorMicros)) {
+      long changeNanos = changes.get(index).invokeNanos();
+      if (changeNanos < load.stagedNanos()
+          && load.asOfMicros() < getFloorMicros(index - 1, changeNanos / 1000 - errorMicros)) {
         firstFloorIndex = index;
       }
     }
