@@ -351,6 +351,19 @@ class TrainingSetBuilderTest {
   }
 
   @Test
+  @ExpectedToFail("training-keeps-key-that-next-snapshot-deleted")
+  void snapshotWhoseTimesPrecedeThePreviousOneIsRefused() throws Exception {
+    String rows = "id,event_time,seconds\n1,2020-01-01 10:00,60\n";
+    for (String text : List.of(rows + "2,2020-01-01 10:05,60", rows)) {
+      Path file = Files.writeString(directory.resolve(snapshots.size() + ".csv"), text);
+      snapshots.add(new TrainingSetRequest.Snapshot(file.toString(), null));
+    }
+
+    assertThatThrownBy(() -> build("entities.csv", "id,event_time\n2,2020-01-01 10:30\n"))
+        .hasMessageContainingAll("1.csv", "order of their loads", "AS_OF");
+  }
+
+  @Test
   @ExpectedToFail("edited-manifest-accepted")
   void manifestWithAnEditedRetentionIsRefused() throws Exception {
     definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 30d,");
