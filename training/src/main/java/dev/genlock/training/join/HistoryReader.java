@@ -28,6 +28,7 @@ final class HistoryReader {
   private final RowLayout layout;
   private final List<String> warnings = new ArrayList<>();
   private final LongAdder rowCount = new LongAdder();
+  private long lastSnapshotMicros = Long.MIN_VALUE;
 
   HistoryReader(
       DuckDatabase database,
@@ -87,6 +88,16 @@ final class HistoryReader {
                   Timestamps.format(asOfMicros)));
     }
     long visibleFromMicros = Math.max(asOfMicros, maxCreatedMicros.get());
+    if (visibleFromMicros < lastSnapshotMicros) {
+      throw invalidArgument(
+          ("snapshot %s is dated %s, but the one before it %s; name the snapshots in the order of their loads,"
+                  + " and date this one by a created-time column or as SOURCE@N@AS_OF=FILE")
+              .formatted(
+                  snapshot.pattern(),
+                  Timestamps.format(visibleFromMicros),
+                  Timestamps.format(lastSnapshotMicros)));
+    }
+    lastSnapshotMicros = visibleFromMicros;
     RowWriter writer = new RowWriter(layout);
     int length = writer.writeTombstone(asOfMicros, asOfMicros);
     index.offerRowToAllKeys(

@@ -300,9 +300,9 @@ class TrainingSetBuilderTest {
             header + "1,2020-01-01 10:00,60\n2,2020-01-01 10:05,60");
     Path second =
         Files.writeString(directory.resolve("second.csv"), header + "2,2020-01-01 10:00,30");
+    snapshots.add(new TrainingSetRequest.Snapshot(first.toString(), null));
     snapshots.add(
         new TrainingSetRequest.Snapshot(second.toString(), Instant.parse("2020-01-01T10:20:00Z")));
-    snapshots.add(new TrainingSetRequest.Snapshot(first.toString(), null));
 
     build(
         "entities.csv",
@@ -351,7 +351,6 @@ class TrainingSetBuilderTest {
   }
 
   @Test
-  @ExpectedToFail("training-keeps-key-that-next-snapshot-deleted")
   void snapshotWhoseTimesPrecedeThePreviousOneIsRefused() throws Exception {
     String rows = "id,event_time,seconds\n1,2020-01-01 10:00,60\n";
     for (String text : List.of(rows + "2,2020-01-01 10:05,60", rows)) {
