@@ -62,7 +62,10 @@ final class KeyModel {
 
   /** Returns the first call that cannot have had its result, or null. */
   @Nullable Mismatch<KeyState> findMismatch() {
-    return new StateSearch<>(KeyState.EMPTY, this::expireRows).findMismatch(actions);
+    // An expiry only forces writes to be ignored that the retention's floor lets be ignored anyway.
+    StateSearch.Dominance<KeyState> dominance =
+        new StateSearch.Dominance<>(KeyState::clearExpiry, KeyState::expiredThroughMicros);
+    return new StateSearch<>(KeyState.EMPTY, this::expireRows, dominance).findMismatch(actions);
   }
 
   /** Erasures succeed, do not overlap, and are added in order before all other calls. */

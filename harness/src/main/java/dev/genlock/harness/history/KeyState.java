@@ -175,6 +175,19 @@ record KeyState(
         expiredThroughMicros);
   }
 
+  /** Returns the state without its record of expired rows. */
+  KeyState clearExpiry() {
+    return new KeyState(
+        version,
+        served,
+        written,
+        correctedRowsByVersion,
+        correctionNumber,
+        revocationNumber,
+        erasureCount,
+        Long.MIN_VALUE);
+  }
+
   private static StoredRow selectNewer(@Nullable StoredRow stored, StoredRow row) {
     return stored == null || StoredRow.ORDER.compare(row, stored) > 0 ? row : stored;
   }

@@ -4,13 +4,19 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +50,19 @@ final class StateSearch<S> {
   /** An action that fits none of the {@code states} that were possible at its deadline. */
   record Mismatch<S>(Action<S> action, Set<S> states) {}
 
+  /** Among the states of one group, one with a lower rank permits all that the others permit. */
+  record Dominance<S>(UnaryOperator<S> getGroup, ToLongFunction<S> getRank) {}
+
+  private final Dominance<S> dominance;
+  private final Map<S, S> dominantStatesByGroup = new HashMap<>();
   private final BiFunction<S, Long, List<S>> passTime;
   private final Map<S, BitSet> appliedSlotsByState = new LinkedHashMap<>();
   private final List<@Nullable Action<S>> runningActions = new ArrayList<>();
   private final IdentityHashMap<Action<S>, Integer> slots = new IdentityHashMap<>();
 
   /** {@code passTime} gives the states that a state can have become by itself at a time. */
-  StateSearch(S initialState, BiFunction<S, Long, List<S>> passTime) {
+  StateSearch(S initialState, BiFunction<S, Long, List<S>> passTime, Dominance<S> dominance) {
+    this.dominance = dominance;
     this.passTime = passTime;
     appliedSlotsByState.put(initialState, new BitSet());
   }
@@ -89,7 +101,9 @@ final class StateSearch<S> {
       runningActions.add(null);
     }
     runningActions.set(slot, action);
-    slots.put(action, slot);
+    if (action.deadlineNanos != Long.MAX_VALUE) {
+      slots.put(action, slot);
+    }
   }
 
   private void dropObsoleteActions(long nowNanos) {
@@ -112,8 +126,15 @@ final class StateSearch<S> {
   }
 
   private void addReachableStates(long nowNanos) {
-    ArrayDeque<S> changedStates = new ArrayDeque<>(appliedSlotsByState.keySet());
-    for (S state = changedStates.poll(); state != null; state = changedStates.poll()) {
+    // A state is queued once, however many of its slots are set before its turn.
+    SequencedSet<S> changedStates = new LinkedHashSet<>(appliedSlotsByState.keySet());
+    dominantStatesByGroup.clear();
+    changedStates.forEach(this::updateDominantState);
+    // Only a deadline asks whether an action has taken effect.
+    BitSet awaitedSlots = new BitSet();
+    slots.values().forEach(awaitedSlots::set);
+    while (!changedStates.isEmpty()) {
+      S state = changedStates.removeFirst();
       BitSet applied = appliedSlotsByState.getOrDefault(state, new BitSet());
       List<Map.Entry<S, Integer>> successors = new ArrayList<>();
       for (int slot = 0; slot < runningActions.size(); slot++) {
@@ -126,18 +147,35 @@ final class StateSearch<S> {
           }
         }
       }
+      applied.and(awaitedSlots);
       for (S next : passTime.apply(state, nowNanos)) {
         addState(next, (BitSet) applied.clone(), changedStates);
       }
       for (Map.Entry<S, Integer> successor : successors) {
         BitSet nextApplied = (BitSet) applied.clone();
-        nextApplied.set(successor.getValue());
+        nextApplied.set(successor.getValue(), awaitedSlots.get(successor.getValue()));
         addState(successor.getKey(), nextApplied, changedStates);
       }
     }
   }
 
-  private void addState(S state, BitSet applied, ArrayDeque<S> changedStates) {
+  /** Returns the state of lowest rank in the group of {@code state}, which may be that itself. */
+  private S updateDominantState(S state) {
+    return dominantStatesByGroup.merge(
+        dominance.getGroup.apply(state),
+        state,
+        BinaryOperator.minBy(Comparator.comparingLong(dominance.getRank)));
+  }
+
+  private void addState(S state, BitSet applied, SequencedSet<S> changedStates) {
+    BitSet newSlots = (BitSet) applied.clone();
+    BitSet dominantSlots = appliedSlotsByState.get(updateDominantState(state));
+    if (dominantSlots != null) {
+      newSlots.andNot(dominantSlots);
+      if (newSlots.isEmpty()) {
+        return;
+      }
+    }
     BitSet known = appliedSlotsByState.put(state, applied);
     if (known != null) {
       applied.or(known);
