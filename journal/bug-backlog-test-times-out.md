@@ -8,6 +8,6 @@
 
 **Fix.** The test applies its 60 s to each advance of the checkpoint. Its records, its heap and its final assertions are unchanged, and it still fails if the node exits or stalls.
 
-**Test.** The same.
+**Test.** The class passed once with the same nine busy loops. The backlog test took 59 s in that run, so the old limit would have held too.
 
 **Cost.** None.

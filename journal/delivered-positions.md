@@ -31,6 +31,7 @@ Without either fix of `second-node-*`, that kind fails within the first four see
 
 With `-Dgenlock.continuity.seeds=100000`, each of the three kinds passed on 100,000 seeds: no gate was wrongly open, and none wrongly closed. The run took 61 minutes on shared processors.
 It preceded the later fixes of the [comparison of generations](complete-comparison.md), which these histories do not exercise, because all their generations feed the older ones.
+The three kinds passed on the same 100,000 seeds again after the fixes of reloaded exports and evicted writers.
 
 ## Cost
 
