@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
@@ -142,6 +143,28 @@ class RecordDecoderTest {
     expectedRow.put("_created_time", "1970-01-01T00:00:20.000001Z");
     RowBatch expected = new RowBatch(5);
     appendRecord(decoder, expected, expectedRow);
+    assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
+  }
+
+  @Test
+  @ExpectedToFail("busy-partition-delete-supersedes-reinsert")
+  void lastRowSupersedesADeleteWhoseCreatedTimeWasRaised() {
+    RecordDecoder decoder = createDecoder();
+    RowBatch expected = new RowBatch(5);
+    RowBatch batch = new RowBatch(5);
+    String time = "1970-01-01T00:00:01Z";
+    appendRecord(
+        decoder,
+        expected,
+        Map.of(
+            "id", "a", "time", time, "_created_time", "1970-01-01T00:00:20.000002Z", "orders", 2));
+
+    appendRecord(decoder, batch, null);
+    appendRecord(
+        decoder, batch, Map.of("id", "a", "time", time, "_created_time", time, "orders", 1));
+    appendRecord(
+        decoder, batch, Map.of("id", "a", "time", time, "_created_time", time, "orders", 2));
+
     assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
   }
 

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -84,6 +85,19 @@ class SalvagedCatalogTest extends RestoreFixture {
 
     assertThat(target.host.lastStatusRequest.generations().getLast().replacedMicros())
         .isEqualTo(Timestamps.toMicros(asOf));
+  }
+
+  @Test
+  @ExpectedToFail("restored-correction-undoes-replace")
+  void restoreEndsOpenCorrections() {
+    call(new AdminRequest.RecordCorrection("stats", 1, 1));
+    assertThat(findSource(1).openCorrections()).hasSize(1);
+
+    restoreWithCurrentLayout(exportCatalog(this));
+
+    assertThat(target.host.getImage().sources().values())
+        .singleElement()
+        .satisfies(source -> assertThat(source.openCorrections()).isEmpty());
   }
 
   @Test
