@@ -26,8 +26,10 @@ final class DeleteOrderTracker {
 
   private final SequencedMap<ByteBuffer, RowTimes> newestRows = new LinkedHashMap<>();
 
-  /** The keys whose entry in {@link #newestRows} is a delete that took a stored row's time. */
-  private final Set<ByteBuffer> reorderedKeys = new HashSet<>();
+  /**
+   * The keys whose entry in {@link #newestRows} is a delete, or a row that was raised above one.
+   */
+  private final Set<ByteBuffer> orderedKeys = new HashSet<>();
 
   private long byteCount;
   private long maxEventMicros;
@@ -57,22 +59,22 @@ final class DeleteOrderTracker {
         && stored.createdMicros() < delete.createdMicros();
   }
 
-  /** Notes a delete that was saved again, at the event time of a stored row. */
-  void observeReorderedDelete(byte[] key, RowTimes times) {
+  /** Notes a record that every later row of its key and event time must supersede. */
+  void observeOrderedRecord(byte[] key, RowTimes times) {
     RowTimes newest = newestRows.get(ByteBuffer.wrap(key));
     if (newest == null || times.eventMicros() >= newest.eventMicros()) {
       putRow(key, times);
-      reorderedKeys.add(ByteBuffer.wrap(key));
+      orderedKeys.add(ByteBuffer.wrap(key));
     }
   }
 
   /**
-   * Returns the created time with which a row is saved. In a replay, a delete may have taken the
-   * time of this very row, whose own created time does not show that it follows the delete.
+   * Returns the created time with which a row is saved. A row's own created time does not show that
+   * it follows a delete, whose created time the partition's base has raised.
    */
   long orderRow(byte[] key, RowTimes times) {
     RowTimes delete =
-        reorderedKeys.contains(ByteBuffer.wrap(key)) ? newestRows.get(ByteBuffer.wrap(key)) : null;
+        orderedKeys.contains(ByteBuffer.wrap(key)) ? newestRows.get(ByteBuffer.wrap(key)) : null;
     return delete != null && delete.eventMicros() == times.eventMicros()
         ? Math.max(times.createdMicros(), delete.createdMicros() + 1)
         : times.createdMicros();
@@ -103,14 +105,14 @@ final class DeleteOrderTracker {
     if (hasMicros(times.eventMicros())) {
       maxEventMicros = Math.max(maxEventMicros, times.eventMicros());
     }
-    reorderedKeys.remove(ByteBuffer.wrap(key));
+    orderedKeys.remove(ByteBuffer.wrap(key));
     if (newestRows.putLast(ByteBuffer.wrap(key), times) == null) {
       byteCount += key.length + ENTRY_BYTES;
     }
     while (byteCount > MAX_BYTES) {
       Map.Entry<ByteBuffer, RowTimes> eldest = newestRows.pollFirstEntry();
       byteCount -= eldest.getKey().capacity() + ENTRY_BYTES;
-      reorderedKeys.remove(eldest.getKey());
+      orderedKeys.remove(eldest.getKey());
       markEvicted(eldest.getValue().eventMicros());
     }
   }

@@ -153,7 +153,7 @@ final class RecordDecoder {
     if (DeleteOrderTracker.survivesLaterDelete(stored, delete.times())
         && !delete.laterEventMicros().contains(stored.eventMicros())) {
       RowTimes times = new RowTimes(stored.eventMicros(), delete.times().createdMicros());
-      deleteOrder.observeReorderedDelete(delete.key(), times);
+      deleteOrder.observeOrderedRecord(delete.key(), times);
       int length = encodeDelete(delete.fields(), times);
       batch.addRow(delete.key(), encoder.getOutput(), length);
     }
@@ -197,15 +197,18 @@ final class RecordDecoder {
     checkTime("field " + source.definition().timestampField(), stated.eventMicros(), clusterMicros);
     checkTime("created time", stated.createdMicros(), clusterMicros);
     if (record.value() == null) {
-      return encodeDelete(fields, deleteOrder.orderDelete(key, stated));
+      RowTimes times = deleteOrder.orderDelete(key, stated);
+      deleteOrder.observeOrderedRecord(key, times);
+      return encodeDelete(fields, times);
     }
     long orderedMicros = deleteOrder.orderRow(key, stated);
     if (orderedMicros != stated.createdMicros()) {
       fields.put(SourceRowEncoder.CREATED_TIME_FIELD, Timestamps.toInstant(orderedMicros));
       length = encoder.encodeRow(fields, orderedMicros);
+      deleteOrder.observeOrderedRecord(key, getEncodedTimes());
+    } else {
+      deleteOrder.observeRow(key, stated, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
     }
-    deleteOrder.observeRow(
-        key, getEncodedTimes(), fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
     return length;
   }
 

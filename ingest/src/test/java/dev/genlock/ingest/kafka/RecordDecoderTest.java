@@ -28,14 +28,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
   private static final Map<String, Object> REINSERTED_ROW =
       Map.of("id", "a", "time", REINSERTION_TIME, "_created_time", REINSERTION_TIME, "orders", 1);
 
-  private final DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
+  private DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
   private @Nullable String revision;
   private @Nullable KeyFormat keyFormat;
   private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
@@ -142,12 +141,12 @@ class RecordDecoderTest {
     Map<String, Object> expectedRow = new HashMap<>(REINSERTED_ROW);
     expectedRow.put("_created_time", "1970-01-01T00:00:20.000001Z");
     RowBatch expected = new RowBatch(5);
-    appendRecord(decoder, expected, expectedRow);
+    deleteOrder = new DeleteOrderTracker();
+    appendRecord(createDecoder(), expected, expectedRow);
     assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
   }
 
   @Test
-  @ExpectedToFail("busy-partition-delete-supersedes-reinsert")
   void lastRowSupersedesADeleteWhoseCreatedTimeWasRaised() {
     RecordDecoder decoder = createDecoder();
     RowBatch expected = new RowBatch(5);

@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -88,7 +87,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("restored-correction-undoes-replace")
   void restoreEndsOpenCorrections() {
     call(new AdminRequest.RecordCorrection("stats", 1, 1));
     assertThat(findSource(1).openCorrections()).hasSize(1);
