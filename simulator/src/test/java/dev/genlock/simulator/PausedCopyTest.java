@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.simulator.machine.SimulatedLoop;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PausedCopyTest extends SourceClusterFixture {
   /** Some pause falls between the timer of a congestion interval and its reading of the clock. */
   @Test
-  @ExpectedToFail("empty-interval-stops-copies")
   void primaryCopiesItsShardsAfterPausesInsideCalls() {
     startCluster(4);
     SimulatedLoop loop = getStore(1).getHost().findProcess().getLoops().getFirst();

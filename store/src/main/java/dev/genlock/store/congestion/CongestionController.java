@@ -112,8 +112,9 @@ public final class CongestionController {
   }
 
   private void endInterval() {
-    loop.schedule(INTERVAL_NANOS, this::endInterval);
+    // The clock is read first, so that a pause in between cannot make the next interval empty.
     long nowNanos = loop.getNanoTime();
+    loop.schedule(INTERVAL_NANOS, this::endInterval);
     updateRates(nowNanos);
     DelayProbe.Delays delays = probe.takeDelays();
     if (delays.entryNanos() != DelayProbe.NO_SAMPLE) {
