@@ -98,18 +98,7 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
   @Test
   void deleteThatCompactionRemovedAfterTheCheckpointIsAGap() throws Exception {
-    createTopic(1, EAGER_COMPACTION);
-    sendRecord(now, 1, formatRow(1, now, 10));
-    try (KafkaIngester _ = startIngester(null)) {
-      waitUntilCaughtUp(1);
-    }
-    assertThat(getSourceStatus().path("gaps")).isEmpty();
-    sendRecord(Instant.now(), 1, null);
-    waitUntil(
-        () -> {
-          sendRecord(Instant.now(), 2, formatRow(2, now, 20));
-          assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
-        });
+    compactDeleteWhileNodeIsStopped();
 
     startIngester(null);
 
@@ -420,5 +409,39 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     assertThat(List.of(readValue(0), readValue(100), readValue(200)))
         .containsExactly(1.0, 1.0, 2.0);
     assertPromotable();
+  }
+
+  @Test
+  @ExpectedToFail("stopped-old-node-gaps-empty-generation")
+  void stoppedNodeOfAnotherGenerationGivesAnEmptyOneNoGap() throws Exception {
+    compactDeleteWhileNodeIsStopped();
+    Path file = cluster.writeDefinitions(topic, "s");
+    Files.writeString(file, Files.readString(file).replace("unit: s}", "unit: ms}"));
+    cluster.runForJson("apply", file);
+
+    ingesters.add(KafkaIngester.start(client, createSettings(2, "kafka", null), meters));
+    String source = topic + "_stats@2";
+    waitUntil(
+        () ->
+            assertThat(meters.get("genlock.ingest.rows").tag("source", source).counter().count())
+                .isPositive());
+    ingesters.getLast().close();
+
+    assertThat(meters.get("genlock.ingest.gaps").tag("source", source).counter().count()).isZero();
+  }
+
+  private void compactDeleteWhileNodeIsStopped() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    sendRecord(now, 1, formatRow(1, now, 10));
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(1);
+    }
+    assertThat(getSourceStatus().path("gaps")).isEmpty();
+    sendRecord(Instant.now(), 1, null);
+    waitUntil(
+        () -> {
+          sendRecord(Instant.now(), 2, formatRow(2, now, 20));
+          assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
+        });
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
 class GenerationComparisonTest extends SourceClusterFixture {
@@ -232,6 +233,19 @@ class GenerationComparisonTest extends SourceClusterFixture {
     assertRollbackIsRefused();
 
     awaitResult(oldWriter.writeAsync(delete));
+    callAdmin(ROLLBACK);
+  }
+
+  @Test
+  @ExpectedToFail("shared-delete-before-initial-load-gaps-old-generation")
+  void droppedTombstoneThatBothGenerationsReceivedDeletesNoOtherKey() {
+    awaitResult(oldWriter.writeAsync(createCounts(100, 5, startTime)));
+    writeBothGenerations(createCounts(0, 10, startTime));
+    promoteBothGenerations();
+    writeBothGenerations(List.of(Map.of("id", 9, "time", getNow(), "_delete", true)));
+
+    loadSnapshot(2, 9, getNow());
+
     callAdmin(ROLLBACK);
   }
 }

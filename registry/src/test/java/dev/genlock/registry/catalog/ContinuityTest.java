@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The progress, lag and gaps of a source. */
 class ContinuityTest extends ContinuityFixture {
@@ -312,5 +313,18 @@ class ContinuityTest extends ContinuityFixture {
     advanceTime(MINUTE);
     call(new RecoverShard(2));
     assertNotMaintained("gap", "shard 2");
+  }
+
+  @Test
+  @ExpectedToFail("node-before-load-hides-expired-records")
+  void initialSnapshotFromBeforeTheLateStartOfAStreamLeavesAGap() {
+    applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
+    Instant asOf = getNow();
+    advanceTime(HOUR);
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+
+    load(1, asOf, asOf, true);
+
+    assertThat(getStatus().sources().getFirst().gaps()).isNotEmpty();
   }
 }

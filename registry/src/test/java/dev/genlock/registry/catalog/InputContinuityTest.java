@@ -393,4 +393,26 @@ class InputContinuityTest extends ContinuityFixture {
 
     assertNotMaintained("gap");
   }
+
+  @Test
+  @ExpectedToFail("push-hides-compacted-delete")
+  void pushDoesNotAdvanceTheDateOfLoadedRows() {
+    Instant asOf = getNow();
+    load(1, asOf, asOf, true);
+    repeatEveryMinute(2, () -> push(1));
+    getStatus();
+
+    assertThat(call(new OpenWriter("stats", 1, "kafka")).storedDataTime()).isEqualTo(asOf);
+  }
+
+  @Test
+  @ExpectedToFail("second-topic-hides-expired-records")
+  void secondTopicThatStartsLateLeavesAGapSinceTheLoad() {
+    load(1, getNow(), getNow(), true);
+    advanceTime(HOUR);
+    checkpointRange(1, "intact", OTHER_PARTITION, 0, 10);
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+
+    assertNotMaintained("gap");
+  }
 }

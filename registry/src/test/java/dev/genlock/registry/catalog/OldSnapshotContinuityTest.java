@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export that was loaded before brings no missing record, so it opens no closed gate. */
 class OldSnapshotContinuityTest extends DataVersionFixture {
@@ -121,5 +122,21 @@ class OldSnapshotContinuityTest extends DataVersionFixture {
   private static AdminRequest.BeginReplace createExport(Instant eventTime, boolean statesAsOf) {
     return new AdminRequest.BeginReplace(
         "stats", 1, statesAsOf ? eventTime : null, eventTime, 10, 0, null, List.of());
+  }
+
+  @Test
+  @ExpectedToFail("corrected-export-is-no-progress")
+  void correctedExportThatIsDatedJustBeforeTheUndoneOneEndsTheLag() {
+    applyAndBackfill(
+        formatSource("initial_load: none, max_lag: 1h") + formatView("prep", 1, "never"));
+    Instant firstTime = getNow();
+    loadExport(createExport(firstTime, false));
+    advanceTime(DAY);
+    loadExport(createExport(getNow(), false));
+    loadExport(createExport(firstTime, false));
+
+    loadExport(createExport(getNow().minusMillis(1), false));
+
+    assertThat(isGateOpen()).isTrue();
   }
 }

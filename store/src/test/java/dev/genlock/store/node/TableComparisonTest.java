@@ -331,4 +331,25 @@ class TableComparisonTest {
     writeRow(TARGET_ID, 0, 600, RowHeader.TRAILER_FLAG);
     assertThat(finishComparison().hasMissedRows()).isFalse();
   }
+
+  @Test
+  @ExpectedToFail("second-snapshot-makes-history-missed")
+  void historyThatALaterSnapshotRepeatsIsNotMissed() {
+    other =
+        new GenerationComparison(
+            OTHER_ID,
+            List.of(),
+            300 * SECOND,
+            NONE,
+            NEVER,
+            NEVER,
+            200 * SECOND,
+            NONE,
+            2,
+            INITIAL_LOAD_MICROS);
+    createdMicros = INITIAL_LOAD_MICROS + 1;
+    writeRow(OTHER_ID, 1, 100);
+
+    assertThat(finishComparison().hasMissedRows()).isFalse();
+  }
 }
