@@ -6,7 +6,7 @@
 
 **Cause.** The node knew only the as-of time of a replace load. It also took the first remaining record's timestamp as a lower bound for the removed offsets before it.
 
-**Fix.** The registry gives a new writer the date of the stored rows: that of the replace load, or else of the oldest merge load, or the last push if that is later. If offsets that must be checked are missing before the first record, the first watermark is at least `delete.retention.ms` old.
+**Fix.** The registry gives a new writer the date of the stored rows: that of the replace load, or else of the oldest merge load, or else of the last push. If offsets that must be checked are missing before the first record, the first watermark is at least `delete.retention.ms` old.
 
 **Test.** `KafkaRecordLossEndToEndTest.compactedDeleteAfterAnOldLoadIsAGap` and `compactedBacklogAfterARecentMergeLoadIsNoGap`.
 

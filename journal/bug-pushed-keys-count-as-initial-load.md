@@ -10,4 +10,4 @@
 
 **Test.** `TableComparisonTest.keyThatIsCreatedAfterTheInitialLoadIsMissedAlsoAtANewPrimary`.
 
-**Cost.** Loading those additional keys a second time makes the older generation lag, until it gets them or a later snapshot. For generations from before cluster version 3, the upgrade stands in for the seal.
+**Cost.** The rows of a snapshot [stay exempt](bug-second-snapshot-makes-history-missed.md). Merging those additional keys a second time makes the older generation lag, until it gets them or a later snapshot. For generations from before cluster version 3, the upgrade stands in for the seal.

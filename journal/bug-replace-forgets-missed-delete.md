@@ -6,7 +6,7 @@
 
 **Cause.** The switch dropped the tombstone. The snapshot had deleted no live row, so the keys that it lacked did not count as deletes.
 
-**Fix.** The shards report whether a version drops a tombstone, which the registry records like a deleted row. No lag ends while the other generation is switching.
+**Fix.** The shards report whether a version drops the tombstone of a key that another generation holds, which the registry records like a deleted row. No lag ends while the other generation is switching.
 
 **Test.** `GenerationComparisonTest.deleteStaysMissedAfterASnapshotHasDroppedItsTombstone`.
 

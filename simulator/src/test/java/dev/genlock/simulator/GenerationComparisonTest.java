@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
 class GenerationComparisonTest extends SourceClusterFixture {
@@ -237,7 +236,6 @@ class GenerationComparisonTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("shared-delete-before-initial-load-gaps-old-generation")
   void droppedTombstoneThatBothGenerationsReceivedDeletesNoOtherKey() {
     awaitResult(oldWriter.writeAsync(createCounts(100, 5, startTime)));
     writeBothGenerations(createCounts(0, 10, startTime));

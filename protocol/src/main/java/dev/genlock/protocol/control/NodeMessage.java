@@ -167,8 +167,8 @@ public sealed interface NodeMessage {
    * @param deletedFreshRowCount those of them that the version lacks or deletes
    * @param deletedRowCount the same among the served rows of any age
    * @param keptRowCount the served rows that stay because they are dated after the version
-   * @param dropsTombstones whether the version lacks the key of a served tombstone; false below
-   *     cluster version 3
+   * @param dropsTombstones whether the version drops the tombstone of a key that another generation
+   *     holds; false below cluster version 3
    */
   record DataVersionReady(
       int shardId,

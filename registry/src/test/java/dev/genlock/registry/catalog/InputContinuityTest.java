@@ -395,7 +395,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("push-hides-compacted-delete")
   void pushDoesNotAdvanceTheDateOfLoadedRows() {
     Instant asOf = getNow();
     load(1, asOf, asOf, true);

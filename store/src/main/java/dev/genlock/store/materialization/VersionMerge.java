@@ -13,6 +13,7 @@ import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
 import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -176,7 +177,13 @@ final class VersionMerge extends BackgroundTask {
   }
 
   private void countServedRows(RowBlockWriter page, long keptAfterMicros, long nowMicros) {
-    Table stagedRows = shard.state().findRows(TableIds.toStaged(source.getId()));
+    int stagedTableId = TableIds.toStaged(source.getId());
+    List<Integer> generationIds =
+        shard.node().generations.getSources().stream()
+            .filter(other -> other.getName().name().equals(source.getName().name()))
+            .map(IndexedSource::getId)
+            .toList();
+    Table stagedRows = shard.state().findRows(stagedTableId);
     for (RowBlockReader row = page.createReader(); stagedRows != null && row.next(); ) {
       shard.state().getPrefetcher().addKey(stagedRows, row.computeKeyHash());
     }
@@ -187,7 +194,10 @@ final class VersionMerge extends BackgroundTask {
       if (orderMicros < floorMicros) {
         continue;
       } else if (RowHeader.isTombstone(row.getBuffer(), row.getRowOffset())) {
-        dropsTombstones |= orderMicros <= keptAfterMicros && lacksStagedRow(row);
+        dropsTombstones |=
+            orderMicros <= keptAfterMicros
+                && lacksRow(stagedTableId, row)
+                && !lacksRowInAll(generationIds, row);
         continue;
       }
       boolean isFresh =
@@ -196,17 +206,20 @@ final class VersionMerge extends BackgroundTask {
       freshRowCount += isFresh ? 1 : 0;
       if (orderMicros > keptAfterMicros) {
         keptRowCount++;
-      } else if (lacksStagedRow(row)) {
+      } else if (lacksRow(stagedTableId, row)) {
         deletedRowCount++;
         deletedFreshRowCount += isFresh ? 1 : 0;
       }
     }
   }
 
-  private boolean lacksStagedRow(RowBlockReader row) {
+  private boolean lacksRowInAll(List<Integer> tableIds, RowBlockReader row) {
+    return tableIds.stream().allMatch(tableId -> lacksRow(tableId, row));
+  }
+
+  private boolean lacksRow(int tableId, RowBlockReader row) {
     NodeContext node = shard.node();
-    return !node.entry.findCurrentRow(
-            shard.state(), TableIds.toStaged(source.getId()), row.computeKeyHash(), row)
+    return !node.entry.findCurrentRow(shard.state(), tableId, row.computeKeyHash(), row)
         || RowHeader.isTombstone(node.entry.currentRow, node.entry.currentOffset);
   }
 

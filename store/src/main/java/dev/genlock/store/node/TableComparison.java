@@ -297,7 +297,9 @@ final class TableComparison {
             ? eventMicros > target.olderFloorMicros()
             : targetRow.isPresent()
                 || eventMicros > other.historyMicros()
-                || otherRow.createdMicros() > other.initialLoadMicros());
+                // Each snapshot creates its rows again, so their created times say nothing.
+                || (eventMicros > other.replacedMicros()
+                    && otherRow.createdMicros() > other.initialLoadMicros()));
   }
 
   private boolean isOtherLoadLater() {

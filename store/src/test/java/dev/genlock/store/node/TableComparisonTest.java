@@ -333,7 +333,6 @@ class TableComparisonTest {
   }
 
   @Test
-  @ExpectedToFail("second-snapshot-makes-history-missed")
   void historyThatALaterSnapshotRepeatsIsNotMissed() {
     other =
         new GenerationComparison(

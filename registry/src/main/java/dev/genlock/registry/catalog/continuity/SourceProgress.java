@@ -153,16 +153,15 @@ public record SourceProgress(
 
   /**
    * Returns the time after which the rows of loads and pushes may have been deleted at their
-   * origin, or null if there are none. A later merge load does not drop keys, so it does not count.
+   * origin, or null if there are none. A later merge load or push does not drop keys, so it does
+   * not count.
    */
   public @Nullable Instant findStoredDataTime() {
     if (deliveries == null) {
       return null;
     }
-    long micros =
-        Math.max(
-            deliveries.pushMicros(),
-            replacedMicros != NONE ? replacedMicros : deliveries.oldestLoadMicros());
+    long loadMicros = replacedMicros != NONE ? replacedMicros : deliveries.oldestLoadMicros();
+    long micros = loadMicros != NONE ? loadMicros : deliveries.pushMicros();
     return micros == NONE ? null : Timestamps.toInstant(micros);
   }
 
