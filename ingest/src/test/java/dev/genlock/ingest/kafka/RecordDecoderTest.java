@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
@@ -163,6 +164,25 @@ class RecordDecoderTest {
         decoder, batch, Map.of("id", "a", "time", time, "_created_time", time, "orders", 1));
     appendRecord(
         decoder, batch, Map.of("id", "a", "time", time, "_created_time", time, "orders", 2));
+
+    assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
+  }
+
+  @Test
+  @ExpectedToFail("restart-separates-delete-from-row")
+  void rowSupersedesADeleteThatAnEarlierProcessSaved() {
+    String time = "1970-01-01T00:00:01Z";
+    Map<String, Object> row = Map.of("id", "a", "time", time, "_created_time", time, "orders", 1);
+    RowBatch expected = new RowBatch(5);
+    appendRecord(createDecoder(), expected, null);
+    appendRecord(createDecoder(), expected, row);
+    deleteOrder = new DeleteOrderTracker();
+    RecordDecoder restarted = createDecoder();
+    ConsumerRecord<byte[], byte[]> delete = createRecord("a", null);
+    RowBatch batch = new RowBatch(5);
+
+    restarted.observeSavedRow(delete, restarted.parseRecord(delete), 20_000_000);
+    appendRecord(restarted, batch, row);
 
     assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
   }
