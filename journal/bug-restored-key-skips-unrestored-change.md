@@ -12,5 +12,6 @@
 
 **Not bugs.** By the code, a reshard that is accepted saves no reply. The repeat of a `source rollback` that was unfinished at the backup gets its first reply, `MERGING`, and the wait for it then fails with `NOT_FOUND` and names `source versions` (`unfinishedRollbackOfDataUnderItsOldKeyIsNeverReportedAsServed`).
 Executing it again could roll back twice, because the backup may hold the rows from after it.
+A refusal by the leader (`Command.Refuse`) is never marked, so a restore keeps it. It does not stop a reshard, which reads the key only if it is refused again (`reshardThatTheOldLeaderRefusedActsOnTheNewClusterUnderItsKey`).
 
 **Cost.** One field in the snapshot.

@@ -10,5 +10,6 @@
 
 **Test.** `RatisLogTest.twoOldDisksOfFiveDoNotConfirmEachOther`.
 `fourOfFiveRestartedVotersEndTheTermOfALeaderThatStaysDown` required the unsafe outcome, because four restarted voters cannot tell whether two of them are copies. `restartedVotersOfFiveRejoinInTurnWhileTheLeaderStaysDown` replaces it.
+The reviewer of that change found that the new test never reaches the term fence, because the survivors elect a leader first. `restartedVoterOfFiveEndsTheTermOfALiveLeaderThatItCannotReach` does, and fails without the fence.
 
-**Cost.** Availability. With one of five voters down, two that restart at once wait until it returns or is replaced, or until an operator vouches for a disk. So does a group that has lost power and lacks one voter. Three voters have always waited in that case.
+**Cost.** Availability. With one of five voters down, two that restart at once wait until it returns or is replaced, or until an operator vouches for enough disks that three gates are open. So does a group that has lost power and lacks one voter, which needs `--vouch-for-disk` on three nodes (`fourRestartedVotersOfFiveResumeOnceAMajorityIsVouchedFor`). The docs and the log first named one node, which an independent reviewer found insufficient. Three voters have always waited in that case.

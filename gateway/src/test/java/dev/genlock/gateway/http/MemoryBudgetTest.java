@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final int CAPACITY_BYTES = 1 << 20;
@@ -70,6 +71,24 @@ class MemoryBudgetTest {
     assertDoesNotThrow(() -> budget.createReservation().growTo(1024));
     large.release();
     assertDoesNotThrow(() -> startWrite(1 << 30));
+  }
+
+  @Test
+  @ExpectedToFail("large-and-small-writes-take-read-reserve")
+  void largeAndSmallWritesTogetherLeaveAnEighthToSmallReads() {
+    startWrite(1 << 30);
+    assertRefused(
+        ErrorCode.OVERLOADED,
+        () -> {
+          for (int total = 0; total < CAPACITY_BYTES; total += 1024) {
+            startWrite(1024);
+          }
+        });
+
+    for (int total = 0; total < CAPACITY_BYTES / 8; total += 1024) {
+      assertDoesNotThrow(
+          () -> budget.createReservation().growTo(1024), "after " + total + " bytes");
+    }
   }
 
   private MemoryBudget.Reservation startWrite(long byteCount) {

@@ -1,6 +1,7 @@
 package dev.genlock.registry.ratis;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -24,7 +25,10 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.DataQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +100,17 @@ public final class GuardedGrpc implements RpcType {
     return arguments == null ? null : arguments[0];
   }
 
+  /** Ratis keeps the entries of a request that it failed to build, and then builds no other. */
+  private static void clearEntryBuffer(LogAppenderBase appender) {
+    try {
+      Field buffer = LogAppenderBase.class.getDeclaredField("buffer");
+      buffer.setAccessible(true);
+      ((DataQueue<?>) buffer.get(appender)).clear();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("LogAppenderBase.buffer is not accessible", e);
+    }
+  }
+
   private static final class Factory implements ServerFactory {
     private final GrpcFactory grpc;
     private final RpcGuard guard;
@@ -147,15 +162,16 @@ public final class GuardedGrpc implements RpcType {
               : super.shouldInstallSnapshot();
         }
 
-        // In Ratis 3.2.2 an assertion fails if a reply changes the follower's next index while a
-        // request is being built, and a failed appender is never restarted.
+        // Ratis 3.2.2 fails if a reply changes the follower's next index, or a purge removes an
+        // entry, while a request is being built. It never restarts a failed appender.
         @Override
         public void run() throws IOException {
           do {
             try {
               super.run();
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | RaftLogIOException e) {
               LOGGER.warn("Restarting the log appender of {}", follower.getName(), e);
+              clearEntryBuffer(this);
               LockSupport.parkNanos(APPENDER_RESTART_DELAY_NANOS);
             }
           } while (isRunning());

@@ -381,7 +381,8 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     return gate.isOpen()
         ? "Waiting for a registry leader, which needs a majority of the voters."
         : "This node cannot vote until more voters confirm that its disk is not an old copy. If"
-            + " they are lost and the disk is current, restart it with --vouch-for-disk.";
+            + " they are lost, restart waiting nodes whose disks are current with"
+            + " --vouch-for-disk, until a majority of the voters can vote.";
   }
 
   /** Returns the founders of the group to run, or none if that is not decided yet. */

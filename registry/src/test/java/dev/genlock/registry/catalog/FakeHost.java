@@ -76,6 +76,7 @@ final class FakeHost implements CatalogHost {
   boolean checkReplica = true;
   long freeBytes = 1L << 30;
   long storeHeapBytes = 2L << 30;
+  int requestedShardCount;
   long registryHeapBytes = 2L << 30;
   private ClusterImage image;
 
@@ -366,7 +367,8 @@ final class FakeHost implements CatalogHost {
 
   @Override
   public CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun) {
-    throw new UnsupportedOperationException();
+    requestedShardCount = shardCount;
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import static dev.genlock.core.error.ErrorCode.LIMIT_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,21 @@ class RestoredCatalogTest extends RestoreFixture {
     target.call(new AdminRequest.DrainNode("store-1", false), options);
 
     assertThat(target.host.getImage().nodes().get("store-1").draining()).isTrue();
+  }
+
+  @Test
+  void reshardThatTheOldLeaderRefusedActsOnTheNewClusterUnderItsKey() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var reshard = new AdminRequest.ReshardKeyspace(findSource(1).keyspaceId(), 64);
+    replace(1, getNow());
+    replace(1, getNow());
+    host.storeHeapBytes = 2000;
+    assertRefused(LIMIT_EXCEEDED, () -> call(reshard, options));
+    restoreCatalog(target, exportCatalog(this));
+
+    target.call(reshard, options);
+
+    assertThat(target.host.requestedShardCount).isEqualTo(64);
   }
 
   @Test

@@ -24,13 +24,21 @@ import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog.EntryWithData;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.util.DataQueue;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.util.ExceptionUtils;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RatisLogTest {
@@ -77,6 +85,43 @@ class RatisLogTest {
 
       group.waitUntilAllApplied("second");
       assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", "second");
+    }
+  }
+
+  /** That leader would still count the acknowledgements of the voter's previous process. */
+  @Test
+  void restartedVoterOfFiveEndsTheTermOfALiveLeaderThatItCannotReach() throws Exception {
+    try (TestGroup group = new TestGroup(root, 5, NO_SNAPSHOTS)) {
+      int follower = (group.waitForLeader() + 1) % 5;
+      group.stop(follower);
+      group.commit("first");
+      TestGroup.Node leader = group.getNode(group.waitForLeader());
+      long oldTerm = getDivision(leader.log).getInfo().getCurrentTerm();
+      leader.ignoresNewProbes = true;
+
+      TestGroup.Node restarted = group.start(follower, false);
+      group.waitUntilAllApplied("first");
+
+      assertThat(getDivision(restarted.log).getInfo().getCurrentTerm()).isGreaterThan(oldTerm);
+      group.commit("second");
+      group.waitUntilAllApplied("second");
+    }
+  }
+
+  @Test
+  void fourRestartedVotersOfFiveResumeOnceAMajorityIsVouchedFor() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5, NO_SNAPSHOTS)) {
+      group.commit("first");
+      for (int index = 0; index < 5; index++) {
+        group.stop(index);
+      }
+
+      for (int index = 0; index < 4; index++) {
+        group.start(index, index < 3);
+      }
+
+      group.waitUntilAllVote();
+      group.waitUntilAllApplied("first");
     }
   }
 
@@ -259,6 +304,43 @@ class RatisLogTest {
       group.start(stopped, false);
 
       group.waitUntilAllApplied("new 9");
+    }
+  }
+
+  /** A purge can remove the first entry of a request, or a later one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void followerCatchesUpAfterAnEntryWasMissingWhileARequestWasBuilt(int bufferedEntryCount)
+      throws Exception {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      group.waitUntilAllApplied("first");
+      LogAppender appender = findAppender(group.getNode(group.waitForLeader()).log);
+      AtomicBoolean failed = new AtomicBoolean();
+      Field field = LogAppenderBase.class.getDeclaredField("buffer");
+      field.setAccessible(true);
+      field.set(
+          appender,
+          new DataQueue<EntryWithData>(
+              "buffer", SizeInBytes.ONE_MB, 0, EntryWithData::getSerializedSize) {
+            @Override
+            public boolean offer(EntryWithData entry) {
+              if (failed.getAndSet(true)) {
+                return super.offer(entry);
+              }
+              if (bufferedEntryCount > 0) {
+                super.offer(entry);
+              }
+              throw ExceptionUtils.throwAsUncheckedException(
+                  new RaftLogIOException("Log entry not found"));
+            }
+          });
+
+      group.commit("next");
+      waitUntil(failed::get);
+      group.commit("last");
+
+      group.waitUntilAllApplied("last");
     }
   }
 
@@ -582,8 +664,12 @@ class RatisLogTest {
     }
   }
 
+  private static RaftServer.Division getDivision(RatisLog log) throws ReflectiveOperationException {
+    return (RaftServer.Division) readField(readField(log, "group"), "division");
+  }
+
   private static LogAppender findAppender(RatisLog log) throws ReflectiveOperationException {
-    Object role = readField(readField(readField(log, "group"), "division"), "role");
+    Object role = readField(getDivision(log), "role");
     Object leaderState = ((AtomicReference<?>) readField(role, "leaderState")).get();
     return (LogAppender) ((Iterable<?>) readField(leaderState, "senders")).iterator().next();
   }
@@ -591,7 +677,7 @@ class RatisLogTest {
   /** Ratis asks the state machine to flush before it writes its buffer to the file. */
   private static void stallLogWrites(RatisLog log, CompletableFuture<Void> released)
       throws ReflectiveOperationException {
-    var division = (RaftServer.Division) readField(readField(log, "group"), "division");
+    RaftServer.Division division = getDivision(log);
     Object worker = readField(division.getRaftLog(), "fileLogWorker");
     Field field = worker.getClass().getDeclaredField("stateMachine");
     field.setAccessible(true);

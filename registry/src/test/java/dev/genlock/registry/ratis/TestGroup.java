@@ -134,6 +134,7 @@ final class TestGroup implements AutoCloseable {
     final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     final RatisLog log;
     volatile boolean snapshotRestored;
+    volatile boolean ignoresNewProbes;
     private final int index;
     private final Address address;
     private final NettyNetwork network = new NettyNetwork();
@@ -162,7 +163,10 @@ final class TestGroup implements AutoCloseable {
             @Override
             public void onClosed() {}
           };
-      network.listen(address, List.of(loop), connection -> log.wrapHandler(connection, ignoring));
+      network.listen(
+          address,
+          List.of(loop),
+          connection -> ignoresNewProbes ? ignoring : log.wrapHandler(connection, ignoring));
       log.start(this);
     }
 

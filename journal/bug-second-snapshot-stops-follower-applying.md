@@ -1,0 +1,13 @@
+# A registry follower stopped applying entries after two snapshot installations overlapped
+
+**Found by** an independent tester of the restart gate, on separate processes of a build that preceded the fix.
+
+**How it showed.** The follower acknowledged 22,586 entries, applied none after the installation, and stayed healthy.
+
+**Cause.** The end of the first snapshot's load cleared Ratis's request to load the second.
+
+**Fix.** [An earlier one](bug-installed-snapshot-shortens-log.md): a snapshot is refused while another is loading. [A short window](ratis-assumptions.md#read-and-not-tested) remains, and `LagMonitor` still compares commit indexes, not applied ones.
+
+**Test.** `GuardedRatisTest.secondSnapshotIsRefusedUntilTheFirstIsLoaded`.
+
+**Cost.** None.
