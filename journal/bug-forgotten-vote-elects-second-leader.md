@@ -12,3 +12,5 @@ A higher floor was rejected: Ratis checks no term in a pre-vote, so a silent can
 **Test.** `GuardedRatisTest.voteThatWasForgottenBeforeAMajorityHadSavedTheTermDoesNotCount`.
 
 **Cost.** One more round trip in the elections of five or seven voters. The messages are unchanged. The 3 s remain for candidates of 0.2.0, and so that a restart rarely ends a leader's term.
+
+The test in `GuardedRatisTest` once hung on a loaded machine, without the first vote: it could stop the voter before the reply was sent. It now waits until the candidate has that vote.

@@ -38,6 +38,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real Ratis servers of a group of five, for which the test writes each request. */
@@ -186,6 +187,7 @@ class GuardedRatisTest {
   }
 
   @Test
+  @Timeout(120)
   void voteThatWasForgottenBeforeAMajorityHadSavedTheTermDoesNotCount() throws Exception {
     Voter candidate = new Voter(0);
     Voter restored = new Voter(1);
@@ -195,6 +197,8 @@ class GuardedRatisTest {
 
     FutureTask<Boolean> firstVote = candidate.requestVote(1);
     waitUntil(() -> Files.readString(termFile).contains(members.getFirst().diskId()));
+    // The voter saves its vote before it replies, and a stop would drop that reply.
+    candidate.guard.grantedVotes().awaitVotes(10, 1);
     restored.stop();
     Files.write(termFile, oldTerm);
     Voter restarted = new Voter(1);
