@@ -212,3 +212,10 @@ def test_change_whose_stream_was_reset_has_an_unknown_outcome(status):
 
     assert convert_rpc_error(error, "gateway", is_change=True).code == "OUTCOME_UNKNOWN"
     assert convert_rpc_error(error, "gateway", is_change=False).code == "INTERNAL"
+
+
+@pytest.mark.xfail(strict=True, reason="old-gateway-ignores-python-key")
+def test_keyed_write_fails_if_the_gateway_ignores_the_key(gateway):
+    # Like a gateway of 0.2.0, the scripted one acknowledges WriteRows without reading its metadata.
+    with genlock.connect(gateway.url) as client, pytest.raises(genlock.GenlockError, match="key"):
+        client.write_rows("source@1", {"id": [1]}, overwrite=True, idempotency_key="repair")

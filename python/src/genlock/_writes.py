@@ -19,6 +19,10 @@ from genlock._proto import feature_service_pb2 as messages
 
 _WRITE_VALUE_COUNT = 200_000
 _WRITE_BYTE_COUNT = 4 << 20
+_UNRECORDED_CORRECTION_NOTE = (
+    ". If the registry did not record this attempt, a repeat is a new correction"
+    " and also replaces rows written since"
+)
 
 
 class WriteResult(int):
@@ -70,6 +74,8 @@ async def write_rows(
             )
         except GenlockError as error:
             located = _locate_write_error(error, first_index, dry_run)
+            if overwrite and located.is_retryable and (not dry_run or request.record_key):
+                located = GenlockError(located.code, located.message + _UNRECORDED_CORRECTION_NOTE)
             raise (add_retry_advice(located, key) if key and not dry_run else located) from None
         template.correction_epoch = reply.correction_epoch or template.correction_epoch
         return reply

@@ -10,7 +10,9 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.EpochReply;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens and finishes the corrections of one client at the registry. Thread-safe. */
@@ -26,7 +28,12 @@ final class CorrectionRecorder {
    */
   private final Map<Correction, Boolean> knownCorrections = new LinkedHashMap<>();
 
+  /** The recent parts that were sent below cluster version 3 and are not known to be saved. */
+  private final Set<Part> unsavedParts = new LinkedHashSet<>();
+
   private record Correction(int sourceId, long epoch, String caller) {}
+
+  record Part(int sourceId, long epoch, String idempotencyKey) {}
 
   CorrectionRecorder(ClientContext context, AdminClient admin) {
     this.context = context;
@@ -39,10 +46,7 @@ final class CorrectionRecorder {
     long epoch = context.await(() -> sendRecordRequest(source, rowCount, options));
     boolean isFinished = addCorrection(new Correction(source.id(), epoch, options.caller()), false);
     if (epoch <= previousEpoch && !isFinished) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "the correction's first attempt may not have reached all its keys, and before 'genlock cluster upgrade' a repeat could replace later rows;"
-              + " check the rows, and correct those that are still wrong under a new idempotency key");
+      throw createRepeatConflict();
     }
     return epoch;
   }
@@ -66,6 +70,17 @@ final class CorrectionRecorder {
         : sendRecordRequest(
                 source, rowCount, options.withIdempotencyKey(null).withExpectedEpoch(null))
             .thenRun(() -> addCorrection(correction, false));
+  }
+
+  /** Below cluster version 3, throws CONFLICT if {@code part} was sent before and not saved. */
+  void markPartSent(Part part) {
+    if (!tracksCorrections() && !addUnsavedPart(part)) {
+      throw createRepeatConflict();
+    }
+  }
+
+  synchronized void markPartSaved(Part part) {
+    unsavedParts.remove(part);
   }
 
   void finishCorrection(SourceGeneration source, long epoch, String caller) {
@@ -100,6 +115,21 @@ final class CorrectionRecorder {
                 source.definition().name(), source.number(), rowCount),
             options)
         .thenApply(EpochReply::epoch);
+  }
+
+  private static GenlockException createRepeatConflict() {
+    return new GenlockException(
+        ErrorCode.CONFLICT,
+        "the correction's first attempt may not have reached all its keys, and before 'genlock cluster upgrade' a repeat could replace later rows;"
+            + " check the rows, and correct those that are still wrong under a new idempotency key");
+  }
+
+  private synchronized boolean addUnsavedPart(Part part) {
+    boolean isNew = unsavedParts.add(part);
+    if (unsavedParts.size() > MAX_KNOWN_COUNT) {
+      unsavedParts.remove(unsavedParts.iterator().next());
+    }
+    return isNew;
   }
 
   private synchronized boolean isKnown(Correction correction) {

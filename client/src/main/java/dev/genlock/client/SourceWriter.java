@@ -172,7 +172,7 @@ public final class SourceWriter {
       CreatedTimeReply first =
           recordPart(rows, options.withIdempotencyKey(key), totalRowCount, correctionEpoch);
       long epoch = first.correctionEpoch();
-      WriteResult result = writeCorrection(encodeRows(rows, first.createdMicros()), epoch);
+      WriteResult result = writeCorrection(encodeRows(rows, first.createdMicros()), epoch, key);
       if (correctionEpoch == 0 && rows.size() >= totalRowCount) {
         finishCorrection(epoch, options);
       }
@@ -181,7 +181,10 @@ public final class SourceWriter {
       throw createsKey && e.getCode().isRetryable()
           ? new GenlockException(
               e.getCode(),
-              e.getMessage() + "; repeat the correction with the idempotency key " + key,
+              e.getMessage()
+                  + "; if the registry did not record this attempt, a repeat is a new correction and also replaces rows written since"
+                  + "; repeat the correction with the idempotency key "
+                  + key,
               e)
           : e;
     }
@@ -238,7 +241,7 @@ public final class SourceWriter {
       return new WriteResult(rowCount, 0);
     }
     long epoch = recordPart(rowBlock, rowCount, options, 0).correctionEpoch();
-    WriteResult result = writeCorrection(rowBlock, epoch);
+    WriteResult result = writeCorrection(rowBlock, epoch, options.idempotencyKey());
     finishCorrection(epoch, options);
     return result;
   }
@@ -256,6 +259,19 @@ public final class SourceWriter {
    */
   public void finishCorrection(long correctionEpoch, AdminOptions options) {
     client.getCorrectionRecorder().finishCorrection(source, correctionEpoch, options.caller());
+  }
+
+  private WriteResult writeCorrection(
+      byte[] rowBlock, long correctionEpoch, @Nullable String idempotencyKey) {
+    if (idempotencyKey == null) {
+      return writeCorrection(rowBlock, correctionEpoch);
+    }
+    CorrectionRecorder.Part part =
+        new CorrectionRecorder.Part(source.id(), correctionEpoch, idempotencyKey);
+    client.getCorrectionRecorder().markPartSent(part);
+    WriteResult result = writeCorrection(rowBlock, correctionEpoch);
+    client.getCorrectionRecorder().markPartSaved(part);
+    return result;
   }
 
   /** Writes a part of a recorded correction. Among its rows of one key, the newest wins. */

@@ -72,7 +72,8 @@ public final class PushCommand extends GatewayCommand {
   @Option(
       names = "--idempotency-key",
       paramLabel = "KEY",
-      description = "A repeated command with the same key undoes no later write. Default: random.")
+      description =
+          "A repeated command with the same key undoes no later write, unless it is a correction that the registry had not recorded. Default: random.")
   private @Nullable String statedKey;
 
   @Override
@@ -134,8 +135,14 @@ public final class PushCommand extends GatewayCommand {
       }
       Matcher rowError = ROW_ERROR.matcher(String.valueOf(error.getMessage()));
       if (!rowError.matches()) {
-        throw dryRun || idempotencyKey == null
-            ? error
+        if (dryRun || idempotencyKey == null) {
+          throw error;
+        }
+        throw overwrite
+            ? ChangeCommand.addRetryAdvice(
+                error,
+                "If the registry did not record this attempt, a repeat is a new correction and also replaces rows written since. To retry",
+                idempotencyKey)
             : ChangeCommand.addRetryAdvice(error, idempotencyKey);
       }
       throw new GenlockException(error.getCode(), rowError.group(2), error)

@@ -1,0 +1,17 @@
+# Before `cluster upgrade`, the repeat of a failed part of a correction undid a later write
+
+**Found by** an independent tester of [repeated corrections](repeated-corrections.md).
+
+**Symptom.** At cluster version 2, a gRPC request with `correction_epoch` failed in an outage. Its repeat with the same key replaced a later row.
+
+**Cause.** Only `CorrectionRecorder.recordCorrection` refused a repeat, and a request that states its epoch does not call it.
+
+**Fix.** Below version 3, a client keeps the keys of its last 1,024 parts that were sent and not saved, and refuses their repeats with `CONFLICT`.
+A repeat [at another gateway](bug-correction-part-repeat-at-other-gateway.md) is still accepted.
+
+**Test.** `FailedCorrectionTest.repeatOfAFailedPartIsRefusedBeforeTheClusterUpgrade`.
+
+**Cost.** Such a part must be sent as a new correction.
+
+**Unchanged.** Below version 3, a first part that follows its dry run with `record_key` gets `CONFLICT` unless it states the dry run's `correction_epoch`, as Python does.
+`firstPartIsSentAfterItsKeyWasRecordedBeforeTheClusterUpgrade` is expected to fail, as `recorded-correction-refused-before-upgrade`.
