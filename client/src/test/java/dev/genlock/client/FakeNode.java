@@ -70,6 +70,12 @@ final class FakeNode {
   LongSupplier jitterNanos = () -> 0;
   int acceptedCount;
   int costlySourceId;
+
+  /** The time that each written row occupies the node's worker, which takes writes in order. */
+  long rowServiceNanos;
+
+  private long workerBusyUntilNanos = Long.MIN_VALUE;
+
   long readsPerSecond;
   int readCount;
   int writeCount;
@@ -266,7 +272,20 @@ final class FakeNode {
               : request.body() instanceof ClientRequest.Ping ? pongDelayMillis : 0;
       deliver(
           ClientFrames.encodeReply(new ClientReply(request.requestId(), body)),
-          delayMillis * 1_000_000);
+          delayMillis * 1_000_000
+              + (body instanceof ClientReply.Written
+                  ? occupyWorker((ClientRequest.Write) request.body())
+                  : 0));
+    }
+
+    /** Returns the time until the worker has finished {@code write}. */
+    private long occupyWorker(ClientRequest.Write write) {
+      long nowNanos = cluster.loop.getNanoTime();
+      workerBusyUntilNanos = Math.max(workerBusyUntilNanos, nowNanos);
+      for (RowBlockReader rows = new RowBlockReader(write.rows()); rows.next(); ) {
+        workerBusyUntilNanos += rowServiceNanos;
+      }
+      return workerBusyUntilNanos - nowNanos;
     }
 
     private ClientReply.Body answer(ClientRequest.Body body) {

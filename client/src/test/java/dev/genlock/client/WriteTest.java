@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.write.ShardWriteQueue;
@@ -154,22 +155,37 @@ class WriteTest extends ClientFixture {
 
   @Test
   void beginsTheRestoreOfACostlySourceWithSmallMessages() {
+    getNode("a").replyDelayMillis = 3000;
+
+    restoreCostlyRows(2000);
+
+    assertThat(listSavedKeys("a")).hasSize(2000);
+    assertThat(getNode("a").savedWrites).allMatch(write -> write.rows().length < 5000);
+  }
+
+  @Test
+  @ExpectedToFail("restore-times-out-on-costly-views")
+  void restoresACostlySourceWhoseShardSavesFourRowsPerSecond() {
+    getNode("a").rowServiceNanos = 250_000_000;
+
+    restoreCostlyRows(400);
+
+    assertThat(listSavedKeys("a")).hasSize(400).doesNotHaveDuplicates();
+  }
+
+  private void restoreCostlyRows(int rowCount) {
     SourceGeneration source = cluster.sources.get("orders");
     getNode("a").costlySourceId = source.id();
-    getNode("a").replyDelayMillis = 3000;
     openWriter();
     RowBlockWriter block = new RowBlockWriter();
     SourceRowEncoder encoder = new SourceRowEncoder(source.definition());
-    for (long key = 0; key < 2000; key++) {
+    for (long key = 0; key < rowCount; key++) {
       encoder.appendTo(block, source.id(), createRow(key, 0), 0);
     }
 
     awaitResult(
         client.writeBlockAsync(
             source.keyspaceId(), block.toByteArray(), ClientRequest.WriteKind.RESTORE, null));
-
-    assertThat(listSavedKeys("a")).hasSize(2000);
-    assertThat(getNode("a").savedWrites).allMatch(write -> write.rows().length < 5000);
   }
 
   @Test

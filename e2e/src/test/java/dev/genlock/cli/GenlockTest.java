@@ -1,5 +1,9 @@
 package dev.genlock.cli;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.concurrent.Callable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.cli.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +64,21 @@ class GenlockTest {
   @AfterEach
   void stopGateway() {
     gateway.stop(0);
+  }
+
+  @Test
+  @ExpectedToFail("full-output-disk-prints-stack-trace")
+  void fullOutputDiskIsReportedWithoutAStackTrace() {
+    Callable<Path> write = () -> Files.write(Path.of("/dev/full"), new byte[1]);
+    StringWriter stderr = new StringWriter();
+
+    int exitCode =
+        Genlock.createCommandLine("status")
+            .addSubcommand("write", CommandLine.Model.CommandSpec.wrapWithoutInspection(write))
+            .setErr(new PrintWriter(stderr))
+            .execute("write");
+
+    new CommandResult(exitCode, "", stderr.toString()).assertFailure(1, "No space left on device");
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.genlock.cli;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +22,7 @@ import dev.genlock.launcher.cluster.LocalCluster;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -107,6 +112,38 @@ class SalvageEndToEndTest {
       processes.killAllNodes();
       Stream.of("registry-1", "store-1", "store-2").forEach(id -> copyNode(processes, id, id));
     }
+  }
+
+  @Test
+  @ExpectedToFail("salvage-needs-writable-registry-directory")
+  void registryDirectoryMayBeReadOnly() throws IOException, InterruptedException {
+    Path registry = directory.resolve("read-only-registry");
+    Directories.copyContents(directory.resolve("old-registry"), registry);
+    try (Stream<Path> paths = Files.walk(registry)) {
+      assertThat(paths.toList()).allMatch(path -> path.toFile().setReadOnly());
+    }
+    List<String> command = new ArrayList<>();
+    if (Files.isWritable(registry)) {
+      // Root ignores permissions unless it drops this capability.
+      command.addAll(List.of("setpriv", "--bounding-set=-dac_override"));
+      assumeThat(new ProcessBuilder(command.get(0), command.get(1), "true").start().waitFor())
+          .isZero();
+    }
+    Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java"),
+            "--class-path=" + System.getProperty("java.class.path"),
+            Genlock.class.getName(),
+            "salvage",
+            "--registry-dir=" + registry,
+            "--output=" + directory.resolve("from-read-only"),
+            directory.resolve("store-1"),
+            directory.resolve("store-2"))
+        .forEach(argument -> command.add(argument.toString()));
+
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(process.getInputStream()).asString(UTF_8).contains("Saved backup");
+    assertThat(process.waitFor()).isZero();
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.genlock.registry.roster;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +50,16 @@ class RosterChangeTest {
     kill("n2");
     assertThat(getRoster().primary()).isEqualTo("n0");
     assertThat(ClusterSummary.countShards(registry.getImage()).unavailableCount()).isEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail("shard-recover-denies-unavailable-shard")
+  void refusedRecoveryOfAShardWithoutAMajorityNamesTheRemedy() {
+    kill("n1", "n2", "n3");
+
+    assertThatThrownBy(this::forceRecovery)
+        .hasMessageNotContaining("needs no recovery")
+        .hasMessageContainingAll("refuses writes", "primary n0", "start the nodes [n1, n2]");
   }
 
   @Test
