@@ -1,6 +1,5 @@
 package dev.genlock.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.write.ShardWriteQueue;
@@ -164,7 +163,6 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("restore-times-out-on-costly-views")
   void restoresACostlySourceWhoseShardSavesFourRowsPerSecond() {
     getNode("a").rowServiceNanos = 250_000_000;
 

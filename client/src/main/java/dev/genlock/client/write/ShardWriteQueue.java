@@ -155,6 +155,10 @@ public final class ShardWriteQueue {
         queue.remove();
       } else if (next.mapVersion != next.call.shardMap.getVersion()) {
         dispatcher.reassignFragment(queue.remove());
+      } else if (key.isCostlyLoad()
+          && next.rows.getRowCount() > 1
+          && next.rows.size() > window.getMaxMessageBytes()) {
+        requeue(queue.remove().splitRows());
       } else {
         return next;
       }

@@ -93,10 +93,22 @@ public final class WriteDispatcher {
     /** True once the fragment must travel alone, so that a refusal can be attributed. */
     boolean isolated;
 
-    private Fragment(Call call, Topology.Shard shard) {
+    private Fragment(Call call, Topology.Shard shard, int mapVersion) {
       this.call = call;
       this.shard = shard;
-      mapVersion = call.shardMap.getVersion();
+      this.mapVersion = mapVersion;
+    }
+
+    /** Returns fragments of one row each, which replace this one in its call. */
+    List<Fragment> splitRows() {
+      List<Fragment> parts = new ArrayList<>();
+      for (RowBlockReader row = rows.createReader(); row.next(); ) {
+        Fragment part = new Fragment(call, shard, mapVersion);
+        part.rows.append(row.getTableId(), row);
+        parts.add(part);
+      }
+      call.unsavedFragmentCount += parts.size() - 1;
+      return parts;
     }
   }
 
@@ -240,7 +252,7 @@ public final class WriteDispatcher {
       if (fragment == null
           || fragment.rows.size() + keyLength + reader.getRowLength()
               > queueKey.getMaxFragmentBytes()) {
-        fragment = new Fragment(call, shard);
+        fragment = new Fragment(call, shard, call.shardMap.getVersion());
         openFragments.put(queueKey, fragment);
         call.unsavedFragmentCount++;
         shardQueues

@@ -13,6 +13,10 @@ final class WriteWindow {
   private static final int MAX_LOAD_BYTES = 4 * MAX_STREAM_BYTES;
 
   private static final int MIN_BYTES = 16 << 10;
+
+  /** A few rows: the expressions of {@link #MIN_BYTES} can take longer than a write's timeout. */
+  private static final int INITIAL_COSTLY_BYTES = 256;
+
   static final int MIN_MESSAGE_BYTES = MIN_BYTES / 4;
   private static final long TARGET_LATENCY_NANOS = 2_000_000_000L;
 
@@ -23,6 +27,11 @@ final class WriteWindow {
   private static final long ROUND_NANOS_PER_BATCH = 50_000_000L;
 
   private final int maxBytes;
+  private final boolean isCostlyLoad;
+
+  /** The part of a costly load's latency that a smaller window would not remove. */
+  private long baseLatencyNanos = Long.MAX_VALUE;
+
   private long roundNanos;
   private int limitBytes;
   private int bytesInFlight;
@@ -31,9 +40,10 @@ final class WriteWindow {
   /** A message in flight, with the shard queue's saved bytes at the time that it was sent. */
   record InFlightMessage(int byteCount, long sentNanos, long savedBytesBefore) {}
 
-  WriteWindow(boolean isReplaceLoad, boolean startsAtMinimum) {
+  WriteWindow(boolean isReplaceLoad, boolean isCostlyLoad) {
+    this.isCostlyLoad = isCostlyLoad;
     maxBytes = isReplaceLoad ? MAX_LOAD_BYTES : MAX_STREAM_BYTES;
-    limitBytes = startsAtMinimum ? MIN_BYTES : maxBytes;
+    limitBytes = isCostlyLoad ? INITIAL_COSTLY_BYTES : maxBytes;
   }
 
   int getMaxMessageBytes() {
@@ -59,10 +69,19 @@ final class WriteWindow {
     bytesInFlight -= inFlight.byteCount;
     savedBytes += saved ? inFlight.byteCount : 0;
     long latencyNanos = Math.max(1, nowNanos - inFlight.sentNanos);
-    long timelyBytes =
-        (savedBytes - inFlight.savedBytesBefore) * TARGET_LATENCY_NANOS / latencyNanos;
-    int minBytes =
-        latencyNanos < MIN_MEASURED_LATENCY_NANOS + 2 * roundNanos ? limitBytes : MIN_BYTES;
+    long deliveredBytes = savedBytes - inFlight.savedBytesBefore;
+    long timelyBytes = deliveredBytes * TARGET_LATENCY_NANOS / latencyNanos;
+    long floorBytes = isCostlyLoad ? 1 : MIN_BYTES;
+    if (isCostlyLoad && saved) {
+      boolean fillsWindow = inFlight.byteCount >= limitBytes;
+      baseLatencyNanos = fillsWindow ? latencyNanos : Math.min(baseLatencyNanos, latencyNanos);
+      // Stored rows are acknowledged at once, so a round trip at most quadruples the window.
+      timelyBytes = Math.min(timelyBytes, limitBytes + 3L * inFlight.byteCount);
+      floorBytes =
+          Math.min(MIN_BYTES, 1 + timelyBytes + deliveredBytes * baseLatencyNanos / latencyNanos);
+    }
+    long minBytes =
+        latencyNanos < MIN_MEASURED_LATENCY_NANOS + 2 * roundNanos ? limitBytes : floorBytes;
     long roundBytes = MAX_STREAM_BYTES * (1 + roundNanos / ROUND_NANOS_PER_BATCH);
     limitBytes = (int) Math.max(minBytes, Math.min(Math.max(maxBytes, roundBytes), timelyBytes));
   }

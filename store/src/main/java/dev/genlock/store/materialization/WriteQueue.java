@@ -116,14 +116,24 @@ final class WriteQueue {
     return ended;
   }
 
-  /** Fails the first writes, if they arrived before {@code nanos} and have not begun. */
+  /** Fails the first writes, if they arrived before {@code nanos} and may time out. */
   void failWritesBefore(long nanos, Supplier<GenlockException> failure) {
     while (isReady()
-        && expandedSlices.isEmpty()
-        && writes.getFirst().offset == 0
+        && mayTimeOut(writes.getFirst())
         && writes.getFirst().arrivalNanos - nanos < 0) {
+      expandedSlices.clear();
       removeFirst().complete(failure.get());
     }
+  }
+
+  /**
+   * A write that has begun continues, except for a restore on a worker: its client repeats it in
+   * smaller messages, which must not wait behind it.
+   */
+  private boolean mayTimeOut(Write first) {
+    return expandedSlices.isEmpty()
+        ? first.offset == 0
+        : first.offset > 0 && first.kind == Write.Kind.RESTORE;
   }
 
   void failAll(GenlockException failure) {

@@ -28,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryProducerTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -388,6 +390,44 @@ class EntryProducerTest {
     shard.runUntilIdle();
 
     assertThat(IntStream.range(0, 3).mapToObj(shard::read)).containsExactly(0.0, 1.0, 2.0);
+  }
+
+  @Test
+  void costlyRestoreThatOutlastsItsAttemptDoesNotBlockTheRepeat() {
+    shard.addStoredView();
+    Row[] rows =
+        LongStream.range(0, 20_000).mapToObj(key -> new Row(key, 1, 1.0)).toArray(Row[]::new);
+    Result large = shard.submit(Write.Kind.RESTORE, 0, SOURCE_ID, rows);
+    for (int millis = 0; millis < 6000; millis++) {
+      shard.runStep();
+    }
+
+    Result repeat = shard.write(Write.Kind.RESTORE, 0, rows[19_999]);
+
+    assertThat(large.failure).hasMessageContaining("waited for over 5 s");
+    assertThat(repeat.failure).isNull();
+    assertThat(shard.read(0)).isEqualTo(1.0);
+    assertThat(shard.read(19_998)).isNull();
+    assertThat(shard.read(19_999)).isEqualTo(1.0);
+    assertThat(shard.write(Write.Kind.RESTORE, 0, rows).failure).isNull();
+    assertThat(rows).allMatch(row -> row.x().equals(shard.read(row.key())));
+  }
+
+  @Test
+  @ExpectedToFail("repeated-costly-load-times-out")
+  void costlyLoadThatOutlastsItsAttemptDoesNotBlockTheRepeat() {
+    shard.addStoredView();
+    int loadId = shard.beginLoad(900);
+    Row[] rows =
+        LongStream.range(0, 40_000).mapToObj(key -> new Row(key, 1, 1.0)).toArray(Row[]::new);
+    Result large = shard.submit(Write.Kind.SNAPSHOT, loadId, SOURCE_ID, rows);
+    for (int millis = 0; millis < 6000; millis++) {
+      shard.runStep();
+    }
+
+    shard.runUntilIdle();
+
+    assertThat(large.failure).hasMessageContaining("waited for over 5 s");
   }
 
   @Test
