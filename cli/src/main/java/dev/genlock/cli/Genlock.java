@@ -37,6 +37,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.store.disk.DiskException;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -193,6 +194,9 @@ public final class Genlock {
       case NoSuchFileException missing ->
           GenlockException.invalidArgument(missing.getFile() + ": no such file or directory");
       case FileSystemException failure -> GenlockException.invalidArgument(failure.toString());
+      // The JDK reports a failed read or write, such as ENOSPC or EIO, with the base class.
+      case IOException failure when failure.getClass() == IOException.class ->
+          GenlockException.invalidArgument("I/O error on this machine: " + failure.getMessage());
       default -> new GenlockException(ErrorCode.INTERNAL, error.toString(), error);
     };
   }

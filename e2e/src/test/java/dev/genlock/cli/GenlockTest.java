@@ -1,9 +1,5 @@
 package dev.genlock.cli;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.util.concurrent.Callable;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.cli.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +11,15 @@ import dev.genlock.core.image.GenerationState;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +66,6 @@ class GenlockTest {
   }
 
   @Test
-  @ExpectedToFail("full-output-disk-prints-stack-trace")
   void fullOutputDiskIsReportedWithoutAStackTrace() {
     Callable<Path> write = () -> Files.write(Path.of("/dev/full"), new byte[1]);
     StringWriter stderr = new StringWriter();

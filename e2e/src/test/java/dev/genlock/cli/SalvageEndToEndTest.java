@@ -1,12 +1,10 @@
 package dev.genlock.cli;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.genlock.cli.command.ExitCodes;
@@ -26,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -115,7 +114,6 @@ class SalvageEndToEndTest {
   }
 
   @Test
-  @ExpectedToFail("salvage-needs-writable-registry-directory")
   void registryDirectoryMayBeReadOnly() throws IOException, InterruptedException {
     Path registry = directory.resolve("read-only-registry");
     Directories.copyContents(directory.resolve("old-registry"), registry);

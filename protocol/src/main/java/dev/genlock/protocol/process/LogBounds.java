@@ -39,6 +39,9 @@ public final class LogBounds implements AutoCloseable {
   private long startPosition;
   private long syncedPosition;
 
+  /** The values in a file. */
+  public record Positions(long startPosition, long syncedPosition) {}
+
   private LogBounds(
       FileChannel channel,
       long salt,
@@ -59,6 +62,20 @@ public final class LogBounds implements AutoCloseable {
    */
   public static Optional<LogBounds> open(
       Path file, long salt, Function<IOException, RuntimeException> wrapError) throws IOException {
+    Positions saved = readPositions(file, salt).orElse(null);
+    return saved == null
+        ? Optional.empty()
+        : Optional.of(
+            new LogBounds(
+                FileChannel.open(file, WRITE),
+                salt,
+                wrapError,
+                saved.startPosition(),
+                saved.syncedPosition()));
+  }
+
+  /** Reads {@code file} without write access. Returns nothing where {@link #open} does. */
+  public static Optional<Positions> readPositions(Path file, long salt) throws IOException {
     byte[] content = Files.readAllBytes(file);
     long startPosition = 0;
     long syncedPosition = -1;
@@ -73,9 +90,7 @@ public final class LogBounds implements AutoCloseable {
     }
     return syncedPosition < 0
         ? Optional.empty()
-        : Optional.of(
-            new LogBounds(
-                FileChannel.open(file, WRITE), salt, wrapError, startPosition, syncedPosition));
+        : Optional.of(new Positions(startPosition, syncedPosition));
   }
 
   /** Returns the content of a file with these bounds. */

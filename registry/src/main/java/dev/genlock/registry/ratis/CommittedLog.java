@@ -65,10 +65,8 @@ public final class CommittedLog {
     if (!Files.exists(files.getBoundsFile())) {
       return 0;
     }
-    try (LogBounds bounds = GroupStorage.openBounds(files)) {
-      return bounds.getStartPosition();
-    } catch (DamagedDataException damaged) {
-      return 0;
-    }
+    return LogBounds.readPositions(files.getBoundsFile(), GroupStorage.BOUNDS_FORMAT_VERSION)
+        .map(LogBounds.Positions::startPosition)
+        .orElse(0L);
   }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * is fatal. Thread-safe.
  */
 final class GroupStorage implements AutoCloseable {
-  private static final long BOUNDS_FORMAT_VERSION = 1;
+  static final long BOUNDS_FORMAT_VERSION = 1;
   private static final Executor FILE_THREADS =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("genlock-registry-files-", 0).daemon().factory());

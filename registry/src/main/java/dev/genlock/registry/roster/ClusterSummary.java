@@ -58,10 +58,7 @@ public final class ClusterSummary {
               && roster.voters().stream().map(Roster.Voter::nodeId).toList().equals(target.voters())
               && findCaches(roster).equals(target.caches());
       underReplicatedCount += complete.size() < target.voters().size() ? 1 : 0;
-      // A commit waits for every durable member, and the roster keeps a majority of those.
-      boolean writable =
-          complete.contains(roster.primary())
-              && health.findIntactDurable(roster).size() >= roster.getMajority();
+      boolean writable = complete.contains(roster.primary()) && health.hasDurableMajority(roster);
       unavailableCount += writable ? 0 : 1;
       Keyspace keyspace = image.keyspaces().get(roster.keyspaceId());
       boolean resharding = keyspace != null && keyspace.reshard() != null;

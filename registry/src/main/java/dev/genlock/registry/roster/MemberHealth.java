@@ -49,6 +49,11 @@ public record MemberHealth(Map<String, NodeInfo> nodes) {
         .toList();
   }
 
+  /** A commit waits for every durable member, and the roster keeps a majority of those. */
+  boolean hasDurableMajority(Roster roster) {
+    return findIntactDurable(roster).size() >= roster.getMajority();
+  }
+
   /**
    * Returns whether some shard cannot commit without {@code nodeId}, once {@code absentIds} have
    * left.

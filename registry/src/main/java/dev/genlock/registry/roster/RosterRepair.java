@@ -118,7 +118,21 @@ public final class RosterRepair {
     if (!health.findPrimaryCandidates(roster).isEmpty()) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
-          "shard " + shardId + " needs no recovery: its primary " + roster.primary() + " is live");
+          health.hasDurableMajority(roster)
+              ? "shard "
+                  + shardId
+                  + " needs no recovery: its primary "
+                  + roster.primary()
+                  + " is live"
+              : ("shard %d refuses writes until a majority of its replicas is current, but its live primary %s holds every acknowledged write."
+                      + " Keep that node running, and start the nodes %s, with empty directories if their disks are lost")
+                  .formatted(
+                      shardId,
+                      roster.primary(),
+                      roster.voters().stream()
+                          .map(Roster.Voter::nodeId)
+                          .filter(id -> !id.equals(roster.primary()))
+                          .toList()));
     }
     List<String> survivors = new ArrayList<>();
     if (process != null) {

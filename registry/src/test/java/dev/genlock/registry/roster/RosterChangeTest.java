@@ -1,6 +1,5 @@
 package dev.genlock.registry.roster;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,7 +52,6 @@ class RosterChangeTest {
   }
 
   @Test
-  @ExpectedToFail("shard-recover-denies-unavailable-shard")
   void refusedRecoveryOfAShardWithoutAMajorityNamesTheRemedy() {
     kill("n1", "n2", "n3");
 

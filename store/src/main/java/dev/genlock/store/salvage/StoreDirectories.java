@@ -60,7 +60,8 @@ public final class StoreDirectories implements AutoCloseable {
       directories.close();
       throw e instanceof DiskException
           ? GenlockException.invalidArgument(
-              e.getMessage() + "; stop its node, or leave the directory out")
+              e.getMessage()
+                  + "; stop its node, make the directory writable, or leave the directory out")
           : e;
     }
   }
