@@ -74,6 +74,9 @@ class RepeatedWriteTest {
             .setCorrectionEpoch(epoch)
             .build();
     assertThatThrownBy(() -> stub.writeRows(forged)).hasMessageContaining("no open correction");
+    assertThatThrownBy(
+            () -> stub.writeRows(forged.toBuilder().setCorrectionEpoch(epoch - 1).build()))
+        .hasMessageContaining("no open correction");
     stub.writeRows(createRequest("parts", true, TIME, 2).setCorrectionEpoch(epoch).build());
     assertThat(readValue("parts")).isEqualTo(1);
   }

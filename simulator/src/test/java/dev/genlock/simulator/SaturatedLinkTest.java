@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Four store nodes that each send 500 kB/s, and rows of 1 kB. The links carry about 1,750 reads a
@@ -168,14 +169,39 @@ class SaturatedLinkTest {
   @ParameterizedTest
   @EnumSource
   void copyOfShardsEvictsNoStore(Copy copy) {
+    checkCopy(
+        copy,
+        90,
+        () -> {
+          while (nextKey < 6000) {
+            awaitResult(writer.writeAsync(createRows(100)));
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail("paced-copy-is-slow")
+  void catchUpWithALargeLoadEndsWithinAMinute() {
+    checkCopy(Copy.CATCH_UP, 60, this::writeLargeLoad);
+  }
+
+  @Test
+  @ExpectedToFail("paced-copy-is-slow")
+  void reshardOfALargeLoadEndsWithinAMinute() {
+    checkCopy(Copy.RESHARD, 60, this::writeLargeLoad);
+  }
+
+  private void writeLargeLoad() {
+    awaitResult(writer.writeAsync(createRows(12_000), WriteKind.LOAD));
+  }
+
+  private void checkCopy(Copy copy, int durationSeconds, Runnable writeRows) {
     storeHosts.forEach(host -> cluster.network.capLink(host, 1000 * LINK_BYTES_PER_SECOND));
     SimulatedStoreServer joiner = cluster.storeServers.getFirst();
     if (copy == Copy.CATCH_UP) {
       joiner.getHost().stopProcess(false);
     }
-    while (nextKey < 6000) {
-      awaitResult(writer.writeAsync(createRows(100)));
-    }
+    writeRows.run();
     offerLoad(0, 0, 1);
     evictedIds.clear();
     storeHosts.forEach(host -> cluster.network.capLink(host, LINK_BYTES_PER_SECOND));
@@ -198,7 +224,7 @@ class SaturatedLinkTest {
 
       case RESHARD -> new RandomPlacement(cluster).startReshard(keyspaceId, 12);
     }
-    Phase phase = offerLoad(100, 50, 90);
+    Phase phase = offerLoad(100, 50, durationSeconds);
 
     assertThat(evictedIds).isEmpty();
     assertThat(phase.writes.getErrorCodes()).isEmpty();

@@ -187,6 +187,16 @@ class RecordDecoderTest {
     assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
   }
 
+  @Test
+  @ExpectedToFail("row-with-created-time-survives-delete")
+  void deleteSupersedesARowThatWasCreatedAfterItsMillisecond() {
+    byte[] key = {1};
+    deleteOrder.observeRow(key, new RowTimes(1_000_000, 1_005_000), true);
+
+    assertThat(deleteOrder.orderDelete(key, new RowTimes(1_000_000, 1_000_001)).createdMicros())
+        .isGreaterThanOrEqualTo(1_005_000);
+  }
+
   /** An earlier record of the partition has raised the created times to 20 s. */
   private static void appendRecord(
       RecordDecoder decoder, RowBatch batch, @Nullable Map<String, Object> row) {

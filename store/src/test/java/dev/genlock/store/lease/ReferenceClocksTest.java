@@ -1,0 +1,30 @@
+package dev.genlock.store.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.control.RegistryMessage.ClockReply;
+import dev.genlock.store.testing.TestLoop;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ReferenceClocksTest {
+  private static final Address REGISTRY = new Address("registry", 1);
+
+  @Test
+  @ExpectedToFail("late-clock-reply-stalls-writes")
+  void referenceWhoseOnlyReplyWasDelayedIsNotChosen() {
+    TestLoop loop = new TestLoop();
+    ReferenceClocks clocks = new ReferenceClocks(loop, List.of(REGISTRY), (_, _) -> {}, () -> 1);
+    long sentNanos = loop.getNanoTime();
+    assertThat(clocks.chooseReference()).isNull();
+    loop.runForMillis(30_000);
+
+    clocks.handleReply(REGISTRY, new ClockReply(sentNanos, 7, 0, false));
+    assertThat(clocks.chooseReference()).isNull();
+
+    clocks.handleReply(REGISTRY, new ClockReply(loop.getNanoTime(), 7, 0, false));
+    assertThat(clocks.chooseReference()).isNotNull();
+  }
+}
