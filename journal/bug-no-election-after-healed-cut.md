@@ -8,6 +8,8 @@
 
 **Fix.** A candidate replaces a channel that has answered no vote request for 1.5 s. It does so after a request has failed, because closing a channel can block. Replacing it after every failure was rejected: a slow TLS handshake might then never finish.
 
+**Not settled.** In a later run of the case at a load average near 80, 6 reads failed in one of 10 cuts, and no write waited over 2.3 s. The cause is unknown.
+
 **Test.** `RatisLogTest.candidateReplacesAConnectionThatAnswersNoVoteRequest`, which timed out before the fix, and `VoteFailuresTest`.
 
 **Cost.** One connection attempt every 1.5 s to a silent voter, during elections.

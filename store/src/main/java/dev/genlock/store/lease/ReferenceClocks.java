@@ -56,6 +56,13 @@ public final class ReferenceClocks {
     Reference(long referenceId) {
       interval = new ReferenceInterval(referenceId);
     }
+
+    /** A commit waits for the interval's width, which is the round trip of its best reply. */
+    boolean isNarrow(long nowNanos) {
+      return interval.isBounded()
+          && interval.getLatestNanos(nowNanos) - interval.getEarliestNanos(nowNanos)
+              < REPLY_TIMEOUT_NANOS;
+    }
   }
 
   /** The address of a registry node, and the process that answered there last. */
@@ -100,7 +107,7 @@ public final class ReferenceClocks {
     recordUse(nowNanos);
     return sources.stream()
         .filter(source -> source.isResponsive(nowNanos))
-        .filter(source -> source.reference != null && source.reference.interval.isBounded())
+        .filter(source -> source.reference != null && source.reference.isNarrow(nowNanos))
         .min(
             Comparator.<Source, Boolean>comparing(source -> source.isLeader)
                 .thenComparingLong(ReferenceClocks::getReferenceId))

@@ -83,7 +83,7 @@ public final class ReferenceInterval {
     isKnown = true;
   }
 
-  private long getEarliestNanos(long localNanos) {
+  long getEarliestNanos(long localNanos) {
     return lowerNanos + scaleDown(localNanos - lowerLocalNanos);
   }
 

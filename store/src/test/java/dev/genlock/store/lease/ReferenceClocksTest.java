@@ -7,13 +7,11 @@ import dev.genlock.protocol.control.RegistryMessage.ClockReply;
 import dev.genlock.store.testing.TestLoop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReferenceClocksTest {
   private static final Address REGISTRY = new Address("registry", 1);
 
   @Test
-  @ExpectedToFail("late-clock-reply-stalls-writes")
   void referenceWhoseOnlyReplyWasDelayedIsNotChosen() {
     TestLoop loop = new TestLoop();
     ReferenceClocks clocks = new ReferenceClocks(loop, List.of(REGISTRY), (_, _) -> {}, () -> 1);
