@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.control.RegistryMessage.ClockReply;
 import dev.genlock.store.testing.TestLoop;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class ReferenceClocksTest {
     ReferenceClocks clocks = new ReferenceClocks(loop, List.of(REGISTRY), (_, _) -> {}, () -> 1);
     long sentNanos = loop.getNanoTime();
     assertThat(clocks.chooseReference()).isNull();
-    loop.runForMillis(30_000);
+    loop.advanceTime(Duration.ofSeconds(30));
 
     clocks.handleReply(REGISTRY, new ClockReply(sentNanos, 7, 0, false));
     assertThat(clocks.chooseReference()).isNull();
