@@ -4,9 +4,8 @@ These changes followed failures, and still have to be narrowed.
 
 | Change | Finding |
 |---|---|
-| A simulated memory fault lasts until the node's next lease (92e30b21) | Right for the registry's refusals. It also excuses refused writes, which should keep their bound of 1 s. |
 | Lasting cuts in a quarter of the seeds (37fd2c6b) | Their quiet period starts 40 s after the other faults instead of 15 s, and fewer seeds stop their calls early. The rule trusts the system's own roster. |
-| The checker exempts the first load of an unwritten source from the retention floor (66ceafbc) | Slightly wider than the product's rule, and without a test of its own |
+| The checker exempts the first load of an unwritten source from the retention floor (66ceafbc) | Slightly wider than the product's rule |
 | `VerifyEndToEndTest` accepts failed reads (e7b0e92b) | As strict as before, but the new rule of `genlock verify` has never completed a run on real processes. |
 
 `IngestRoleEndToEndTest.compressedBacklogThatExceedsTheHeapIsRead` now allows 60 s for each advance of the checkpoint instead of in total. Nobody has reviewed that.

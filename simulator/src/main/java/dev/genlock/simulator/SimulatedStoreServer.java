@@ -4,6 +4,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.control.NodeCapabilities;
@@ -248,7 +249,8 @@ final class SimulatedStoreServer implements Server {
         durationNanos,
         () -> {
           ballast.drop();
-          awaitMemoryReport(fraction, createRenewalCheck());
+          awaitMemoryReport(
+              Math.min(fraction, MemoryLimits.BACKGROUND_FRACTION), createRenewalCheck());
         });
     long endNanos = cluster.scheduler.takeTimestampNanos() + durationNanos + MEMORY_RELEASE_NANOS;
     memoryFaultEndNanosByFraction.merge(fraction, endNanos, Math::max);
@@ -256,7 +258,7 @@ final class SimulatedStoreServer implements Server {
 
   /**
    * Extends a memory fault for as long as another fault keeps a live node from reporting its end.
-   * The registry rightly decides by the newest report that it has.
+   * The registry rightly decides by the newest report that it has. Writes do not depend on it.
    */
   private void awaitMemoryReport(double fraction, BooleanSupplier hasRenewed) {
     if (cluster.getImage().isLive(host.getName()) && !hasRenewed.getAsBoolean()) {

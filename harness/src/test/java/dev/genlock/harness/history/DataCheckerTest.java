@@ -305,6 +305,16 @@ class DataCheckerTest {
   }
 
   @Test
+  void acceptsSnapshotFromBeforeAnEarlierFloorOnlyAsTheFirstWrite() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    add(32, 33, new SetRetention(SOURCE, null), null);
+    load(40, 41, 1, 5, createRow(4));
+    assertThat(checkWithRead(50, createRow(4))).isEmpty();
+    push(2, createRow(1), 0);
+    assertThat(check()).containsExactly(Promise.DATA_VERSION);
+  }
+
+  @Test
   void reportsSavedRowThatWasPastTheRetention() {
     add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
     push(40, createRow(10), 1);
