@@ -7,6 +7,7 @@ import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.scenario.Caller;
 import dev.genlock.harness.scenario.Scenario;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** The scenario's readers and writers on a test cluster. Closing it checks their history. */
@@ -41,7 +41,7 @@ final class CheckedLoad implements AutoCloseable {
   private final Caller operator;
   private final List<ModelServer> modelServers = new ArrayList<>();
   private final NettyNetwork network = new NettyNetwork();
-  private final LongSupplier clock = Caller.createRealClock();
+  private final HistoryClock clock = HistoryClock.create();
   private final ConcurrentLinkedQueue<Operation> operations = new ConcurrentLinkedQueue<>();
 
   /** Returns when every reader is served. Names in the cluster start with {@code prefix}. */
@@ -109,7 +109,9 @@ final class CheckedLoad implements AutoCloseable {
     try (network) {
       awaitResult(scenario.finish());
     }
-    assertThat(HistoryChecker.check(new History(0, List.copyOf(operations)), schema)).isEmpty();
+    assertThat(HistoryChecker.check(new History(0, List.copyOf(operations)), schema))
+        .as(clock.describeWallClockStep().orElse("violations"))
+        .isEmpty();
   }
 
   private Caller createCaller(String name, Network link) {

@@ -3,6 +3,7 @@ package dev.genlock.harness.bench;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.verify.CallerGroup;
 import dev.genlock.harness.verify.CallerLoad;
 import dev.genlock.harness.verify.HistoryReport;
@@ -42,7 +43,13 @@ public final class HistoryCheck implements AutoCloseable {
       callers =
           new CallerGroup(
               new CallerGroup.Settings(
-                  "bench", prefix, addresses, options, Duration.ZERO, historyPath),
+                  "bench",
+                  prefix,
+                  addresses,
+                  options,
+                  HistoryClock.create(),
+                  Duration.ZERO,
+                  historyPath),
               LOAD);
     } catch (IOException error) {
       throw new UncheckedIOException(error);

@@ -4,6 +4,7 @@ import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.verify.CallerGroup;
 import dev.genlock.harness.verify.CallerLoad;
 import dev.genlock.harness.verify.Verification;
@@ -69,6 +70,10 @@ final class CallCommand implements Callable<Integer> {
       description = "The largest error of this machine's clock. Default: ${DEFAULT-VALUE}.")
   double clockUncertaintyMillis = 50;
 
+  /** The offset of the {@link HistoryClock} of the process that started this one. */
+  @Option(names = "--clock-offset-ns", hidden = true)
+  @Nullable Long clockOffsetNanos;
+
   @Option(
       names = "--read-timeout-ms",
       paramLabel = "MS",
@@ -89,6 +94,7 @@ final class CallCommand implements Callable<Integer> {
             prefix,
             storeAddresses,
             ClientOptions.fromEnvironment().withReadTimeout(Duration.ofMillis(readTimeoutMillis)),
+            clockOffsetNanos == null ? HistoryClock.create() : new HistoryClock(clockOffsetNanos),
             Duration.ofNanos((long) (clockUncertaintyMillis * 1e6)),
             historyPath);
     try (CallerGroup callers =

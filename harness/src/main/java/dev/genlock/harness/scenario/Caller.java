@@ -18,8 +18,6 @@ import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.ViewReply;
 import dev.genlock.protocol.transport.EventLoop;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,7 +32,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,18 +63,6 @@ public record Caller(
       LongSupplier clock,
       Consumer<Operation> recorder) {
     this(name, client, loop, clock, recorder, _ -> false);
-  }
-
-  /** Returns a clock that starts at the wall time and ignores later steps of it. */
-  public static LongSupplier createRealClock() {
-    // A delay between the two readings lowers the offset, so the highest one is the most exact.
-    long offsetNanos =
-        LongStream.generate(
-                () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime())
-            .limit(1000)
-            .max()
-            .orElseThrow();
-    return () -> System.nanoTime() + offsetNanos;
   }
 
   RandomGenerator getRandom() {

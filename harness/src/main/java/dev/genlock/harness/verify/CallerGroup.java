@@ -5,6 +5,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.history.HistoryFile;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.scenario.Caller;
@@ -24,7 +25,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** The scenario's callers in this process, with their clients and their history file. */
 public final class CallerGroup implements AutoCloseable {
@@ -38,20 +38,20 @@ public final class CallerGroup implements AutoCloseable {
   private final HistoryFile historyFile;
   private final NettyNetwork network = new NettyNetwork();
   private final HttpCaller http;
-  private final LongSupplier clock = Caller.createRealClock();
 
   /**
    * The identity and connections of a group.
    *
    * @param name unique among the groups of a history
    * @param prefix starts the names of the scenario's definitions; equal in all groups of a history
-   * @param clockUncertainty the largest error of this machine's wall clock when the group starts
+   * @param clockUncertainty the largest error of {@code clock}
    */
   public record Settings(
       String name,
       String prefix,
       List<Address> storeAddresses,
       ClientOptions clientOptions,
+      HistoryClock clock,
       Duration clockUncertainty,
       Path historyPath) {}
 
@@ -96,11 +96,6 @@ public final class CallerGroup implements AutoCloseable {
     scenario.startGatewayReader(createCaller(GATEWAY_READER_ROLE, historyFile), http, gatewayUrl);
   }
 
-  /** Returns the history's time in nanoseconds since the Unix epoch. */
-  long getNowNanos() {
-    return clock.getAsLong();
-  }
-
   /** Ends the random calls, and makes those that must succeed when no fault is in force. */
   public void finish() {
     awaitPhase(scenario.finish(), "the final calls");
@@ -118,7 +113,7 @@ public final class CallerGroup implements AutoCloseable {
     EventLoop loop = network.createLoop(name);
     GenlockClient client =
         GenlockClient.create(settings.storeAddresses(), settings.clientOptions(), network, loop);
-    return new Caller(name, client, loop, clock, recorder);
+    return new Caller(name, client, loop, settings.clock(), recorder);
   }
 
   private void awaitPhase(CompletableFuture<Void> phase, String name) {

@@ -3,6 +3,7 @@ package dev.genlock.harness.verify;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.fault.Namespaces;
 import dev.genlock.harness.history.History;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.history.HistoryFile;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.workload.WorkloadSpec;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Verification {
   /** The start of the names of the scenario's definitions, unless another is given. */
   public static final String DEFAULT_PREFIX = "verify";
-
-  /** The processes of one machine differ only in how they measure one pair of clocks. */
-  private static final Duration CLOCK_UNCERTAINTY = Duration.ofNanos(50_000);
 
   /** The time from the cluster's recovery until every call must succeed. */
   private static final Duration CLIENT_RECOVERY = Duration.ofSeconds(5);
@@ -122,6 +120,7 @@ public final class Verification {
             directory.resolve(TestBed.CLIENT_ID + ".jsonl"));
     List<String> failures = new ArrayList<>();
     List<FaultSchedule.Round> rounds;
+    Optional<String> wallClockStep;
 
     boolean hasSpares =
         settings.changes().contains(ClusterChange.ADD_STORES)
@@ -137,14 +136,16 @@ public final class Verification {
             diskFaults)) {
       LocalCluster cluster = testBed.getCluster();
       cluster.startMissingNodes(testBed.listMembers());
-      testBed.startClient(createClientArguments(load, historyFiles.getLast()));
+      HistoryClock clock = HistoryClock.create();
+      testBed.startClient(createClientArguments(load.keyCount(), clock, historyFiles.getLast()));
       CallerGroup.Settings group =
           new CallerGroup.Settings(
               GROUP_NAME,
               DEFAULT_PREFIX,
               cluster.getStoreAddresses(),
               cluster.getClientOptions(),
-              CLOCK_UNCERTAINTY,
+              clock,
+              Duration.ZERO,
               historyFiles.getFirst());
       try (CallerGroup callers = new CallerGroup(group, load);
           ClusterChanger changer =
@@ -153,13 +154,7 @@ public final class Verification {
         FaultInjector injector = new FaultInjector(testBed, random.split());
         FaultSchedule schedule =
             new FaultSchedule(
-                testBed,
-                injector,
-                changer,
-                random,
-                callers::getNowNanos,
-                settings.maxFaultDuration(),
-                progress);
+                testBed, injector, changer, random, clock, settings.maxFaultDuration(), progress);
         callers.startOperator(injector::observeOperatorCall);
         callers.startPipelines();
         callers.startGatewayReader(cluster.getUrl());
@@ -180,12 +175,16 @@ public final class Verification {
           failures.add("the client process failed; see " + testBed.getLogFile(TestBed.CLIENT_ID));
         }
         rounds = schedule.getRounds();
+        wallClockStep = clock.describeWallClockStep();
       }
     }
 
     Map<String, Long> callCounts = new TreeMap<>();
     try {
       HistoryReport history = HistoryReport.checkFiles(historyFiles, DEFAULT_PREFIX);
+      if (!history.violations().isEmpty()) {
+        wallClockStep.ifPresent(failures::add);
+      }
       failures.addAll(history.violations());
       callCounts.putAll(history.callCounts());
     } catch (GenlockException error) {
@@ -197,13 +196,14 @@ public final class Verification {
   }
 
   /** The long timeout leaves it to the lease to reject a reply that arrived during a pause. */
-  private static List<String> createClientArguments(CallerLoad load, Path historyFile) {
+  static List<String> createClientArguments(int keyCount, HistoryClock clock, Path historyFile) {
     return List.of(
         "--history=" + historyFile,
         "--read-timeout-ms=30000",
-        "--clock-uncertainty-ms=" + CLOCK_UNCERTAINTY.toNanos() / 1e6,
+        "--clock-offset-ns=" + clock.offsetNanos(),
+        "--clock-uncertainty-ms=0",
         "--workload=tiny.yaml",
-        "--set=entities.customer.key_count=" + load.keyCount(),
+        "--set=entities.customer.key_count=" + keyCount,
         "--set=entities.restaurant.key_count=1");
   }
 

@@ -9,6 +9,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
@@ -115,7 +116,7 @@ class ScenarioTest {
     Scenario scenario =
         new Scenario(schema, new ScenarioSettings(50, interval, interval, interval));
     ConcurrentLinkedQueue<Operation> operations = new ConcurrentLinkedQueue<>();
-    LongSupplier clock = Caller.createRealClock();
+    LongSupplier clock = HistoryClock.create();
     try (RegistryServer _ = RegistryServer.start(registrySettings, ReplicatedCatalog::new);
         StoreServer _ = StoreServer.start(storeSettings, new SimpleMeterRegistry());
         NettyNetwork network = new NettyNetwork()) {

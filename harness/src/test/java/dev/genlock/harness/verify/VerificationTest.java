@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.harness.history.History;
+import dev.genlock.harness.history.HistoryClock;
 import dev.genlock.harness.history.Operation;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +40,13 @@ class VerificationTest {
     assertThat(failures)
         .hasSize(expectedCount)
         .allMatch(text -> text.contains("kill_store: store-1"));
+  }
+
+  @Test
+  void clientProcessRecordsOnTheClockOfItsParent() {
+    assertThat(
+            Verification.createClientArguments(10, new HistoryClock(42), Path.of("client.jsonl")))
+        .contains("--clock-offset-ns=42", "--clock-uncertainty-ms=0");
   }
 
   private static Operation createRead(long invokeNanos, ErrorCode error) {
