@@ -7,6 +7,7 @@ import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReferenceIntervalTest {
   private static final long MILLI_NANOS = 1_000_000;
@@ -57,5 +58,15 @@ class ReferenceIntervalTest {
 
     assertThat(interval.isBounded()).isFalse();
     assertThat(interval.isKnown()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("suspended-reference-clock-reverses-reads")
+  void sampleReplacesTheLowerBoundThatItContradicts() {
+    interval.addSample(0, 0, MILLI_NANOS);
+
+    interval.addSample(100 * MILLI_NANOS, 10 * MILLI_NANOS, 101 * MILLI_NANOS);
+
+    assertThat(interval.getLatestArrivalNanos(30 * MILLI_NANOS)).isGreaterThan(121 * MILLI_NANOS);
   }
 }
