@@ -30,7 +30,7 @@ enum Fault {
   LOSSY_NETWORK,
   /** Closes connections. */
   CONNECTION_RESET,
-  /** Stops a whole node or client. */
+  /** Stops a whole node or client, and in half of the cases its monotonic clock. */
   PROCESS_PAUSE,
   /** Stops one thread of a store node. */
   LOOP_PAUSE,

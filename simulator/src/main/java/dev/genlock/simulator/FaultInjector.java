@@ -139,7 +139,12 @@ final class FaultInjector {
       case LINK_CUT -> cutLinks(List.of(host), List.of(pickElement(listHosts())), durationNanos);
       case LOSSY_NETWORK -> degradeNetwork(durationNanos);
       case CONNECTION_RESET -> cluster.network.resetConnections(random.nextDouble());
-      case PROCESS_PAUSE -> disturbProcess(host, process -> process.pause(durationNanos));
+      case PROCESS_PAUSE ->
+          disturbProcess(
+              host,
+              durationNanos % 2 == 0
+                  ? process -> process.pause(durationNanos)
+                  : process -> process.suspend(durationNanos));
       case LOOP_PAUSE ->
           disturbProcess(
               store.getHost(), process -> pickElement(process.getLoops()).pause(durationNanos));

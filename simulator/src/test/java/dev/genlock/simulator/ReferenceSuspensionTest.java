@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reference clock stands still, as do the clocks of half of the store nodes. */
 class ReferenceSuspensionTest {
@@ -22,7 +21,6 @@ class ReferenceSuspensionTest {
   private int outdatedReadCount;
 
   @Test
-  @ExpectedToFail("suspended-reference-clock-reverses-reads")
   void noReadReturnsAnOlderRowThanAnEarlierRead() {
     try (CachedClusterFixture fixture = new CachedClusterFixture(STORE_COUNT)) {
       for (int index = 0; index < STORE_COUNT; index++) {

@@ -418,14 +418,19 @@ public final class RegistryNode implements LogListener {
         }
       }
       case NodeMessage.WitnessQuery query -> connection.send(witness.report(query, getImage()));
-      case NodeMessage.ClockQuery query ->
-          connection.send(
-              new RegistryMessage.ClockReply(
-                  query.sentNanos(), referenceId, loop.getNanoTime(), isNamedLeader()));
+      case NodeMessage.ClockQuery query -> connection.send(createClockReply(query));
       case NodeMessage.CapabilitiesQuery _ ->
           connection.send(new RegistryMessage.CapabilitiesReport(settings.capabilities()));
       default -> handleLeaderMessage(connection, message);
     }
+  }
+
+  /** After a suspension, this is another clock, because nodes extrapolate the earlier one. */
+  private RegistryMessage.ClockReply createClockReply(NodeMessage.ClockQuery query) {
+    // The time is read first, so that the earlier clock never shows one from after the suspension.
+    long timeNanos = loop.getNanoTime();
+    return new RegistryMessage.ClockReply(
+        query.sentNanos(), referenceId + loop.getSuspendedNanos(), timeNanos, isNamedLeader());
   }
 
   private void handleLeaderMessage(NodeConnection connection, NodeMessage message) {

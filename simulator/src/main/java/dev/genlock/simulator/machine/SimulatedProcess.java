@@ -8,7 +8,7 @@ import java.util.List;
 public final class SimulatedProcess {
   final SimulatedHost host;
   private final long startNanos;
-  private long originNanos;
+  private final long originNanos;
   private final double clockRate;
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final List<Runnable> stopActions = new ArrayList<>();
@@ -16,6 +16,7 @@ public final class SimulatedProcess {
   private long trueSuspendedNanos;
   private boolean running = true;
   private long pausedUntilNanos;
+  private long suspendedUntilNanos;
 
   SimulatedProcess(SimulatedHost host, long originNanos, double clockRate) {
     this.host = host;
@@ -23,9 +24,7 @@ public final class SimulatedProcess {
     this.originNanos = originNanos;
     this.clockRate = clockRate;
     // The two clocks of a real machine share their drift.
-    suspensionMeter =
-        new SuspensionMeter(
-            () -> host.scheduler.getNowNanos() - trueSuspendedNanos, host::getWallTimeMicros);
+    suspensionMeter = new SuspensionMeter(this::getRunningNanos, host::getWallTimeMicros);
   }
 
   public SimulatedLoop createLoop() {
@@ -51,8 +50,10 @@ public final class SimulatedProcess {
   /** Stops every loop and the monotonic clock, as the suspension of a machine does. */
   public void suspend(long durationNanos) {
     pause(durationNanos);
-    trueSuspendedNanos += durationNanos;
-    originNanos -= (long) (durationNanos * clockRate);
+    long nowNanos = host.scheduler.getNowNanos();
+    long previousEndNanos = Math.max(suspendedUntilNanos, nowNanos);
+    suspendedUntilNanos = Math.max(previousEndNanos, nowNanos + durationNanos);
+    trueSuspendedNanos += suspendedUntilNanos - previousEndNanos;
   }
 
   boolean isPaused() {
@@ -69,7 +70,14 @@ public final class SimulatedProcess {
   }
 
   public long getNanoTime() {
-    return originNanos + (long) ((host.scheduler.getNowNanos() - startNanos) * clockRate);
+    return originNanos + (long) (getRunningNanos() * clockRate);
+  }
+
+  /** Returns the true time since the start, without suspensions. */
+  private long getRunningNanos() {
+    return Math.max(host.scheduler.getNowNanos(), suspendedUntilNanos)
+        - trueSuspendedNanos
+        - startNanos;
   }
 
   long getSuspendedNanos() {

@@ -67,12 +67,10 @@ public final class ReferenceInterval {
 
   /** The reference showed {@code timeNanos} between two local times. */
   void addSample(long sentNanos, long timeNanos, long receivedNanos) {
-    if (isKnown) {
-      isContradicted |=
-          timeNanos - getEarliestNanos(sentNanos) < 0
-              || timeNanos - getLatestNanos(receivedNanos) > 0;
-    }
-    if (!isKnown || timeNanos - getEarliestNanos(receivedNanos) > 0) {
+    boolean isBelowLowerBound = isKnown && timeNanos - getEarliestNanos(sentNanos) < 0;
+    isContradicted |=
+        isBelowLowerBound || (isKnown && timeNanos - getLatestNanos(receivedNanos) > 0);
+    if (!isKnown || isBelowLowerBound || timeNanos - getEarliestNanos(receivedNanos) > 0) {
       lowerNanos = timeNanos;
       lowerLocalNanos = receivedNanos;
     }

@@ -7,7 +7,6 @@ import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReferenceIntervalTest {
   private static final long MILLI_NANOS = 1_000_000;
@@ -61,7 +60,6 @@ class ReferenceIntervalTest {
   }
 
   @Test
-  @ExpectedToFail("suspended-reference-clock-reverses-reads")
   void sampleReplacesTheLowerBoundThatItContradicts() {
     interval.addSample(0, 0, MILLI_NANOS);
 
