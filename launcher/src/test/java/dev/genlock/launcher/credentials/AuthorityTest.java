@@ -12,6 +12,7 @@ import dev.genlock.protocol.security.PemFiles;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.security.TokenVerifier;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -22,6 +23,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorityTest {
   @TempDir Path directory;
@@ -143,6 +145,37 @@ class AuthorityTest {
     }
     assertThatThrownBy(() -> NodeCredentials.read(authority.getNodeDirectory()))
         .hasMessageContainingAll(file.toString(), "copy it again");
+  }
+
+  @Test
+  @ExpectedToFail("revoke-appends-to-unterminated-line")
+  void revocationsHoldAfterAnEditOrAFailedAppend() throws IOException {
+    for (String format :
+        List.of(
+            "%s",
+            "%s\n0123", "\uFEFF%s\r\n", "%s # laptop\n", "01234567-0123-0123-0123-0123%s\n")) {
+      Authority.IssuedToken first = issueToken("admin");
+      Authority.IssuedToken second = issueToken("admin");
+      Files.writeString(
+          authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE),
+          format.replace("%s", first.claims().jti()));
+
+      authority.revokeToken(UUID.fromString(second.claims().jti()));
+      verifier.reload();
+
+      assertRefused(first.text(), "revoked");
+      assertRefused(second.text(), "revoked");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("revoke-appends-to-unterminated-line")
+  void revocationsInAnotherEncodingAreRefused() throws IOException {
+    Path file = authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
+    Files.writeString(file, UUID.randomUUID() + "\r\n", StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> NodeCredentials.read(authority.getNodeDirectory()))
+        .hasMessageContainingAll(file.toString(), "UTF-8");
   }
 
   @Test
