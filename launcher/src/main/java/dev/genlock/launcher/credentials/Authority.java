@@ -95,11 +95,11 @@ public record Authority(Path directory) {
 
   public void revokeToken(UUID tokenId) {
     Path file = getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
-    // An append keeps the id of a concurrent revocation.
+    // An append keeps the id of a concurrent revocation. The last line may lack its newline.
     applyChange(
         () ->
             Files.writeString(
-                file, tokenId + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC));
+                file, "\n" + tokenId + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC));
   }
 
   /** Signs later tokens with a new key. Earlier tokens stay valid if {@code keepOldKeys}. */

@@ -23,7 +23,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorityTest {
   @TempDir Path directory;
@@ -148,7 +147,6 @@ class AuthorityTest {
   }
 
   @Test
-  @ExpectedToFail("revoke-appends-to-unterminated-line")
   void revocationsHoldAfterAnEditOrAFailedAppend() throws IOException {
     for (String format :
         List.of(
@@ -169,7 +167,6 @@ class AuthorityTest {
   }
 
   @Test
-  @ExpectedToFail("revoke-appends-to-unterminated-line")
   void revocationsInAnotherEncodingAreRefused() throws IOException {
     Path file = authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
     Files.writeString(file, UUID.randomUUID() + "\r\n", StandardCharsets.UTF_16);

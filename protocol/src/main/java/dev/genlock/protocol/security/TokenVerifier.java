@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,10 @@ public final class TokenVerifier implements Authenticator {
   private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
   private static final int MAX_CACHED_TOKEN_COUNT = 20_000;
   private static final Pattern INCOMPLETE_ID = Pattern.compile("[0-9a-f-]{1,35}");
+
+  /** Matches may overlap, because an id can follow the start of another. */
+  private static final Pattern TOKEN_ID =
+      Pattern.compile("(?=(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}))");
 
   private record Verified(Token token, Principal principal) {}
 
@@ -97,12 +102,19 @@ public final class TokenVerifier implements Authenticator {
 
   private State readState() {
     String text = PemFiles.readText(revocationsFile);
+    if (text.contains("\0")) {
+      throw createTruncationError("is not UTF-8 text");
+    }
     if (INCOMPLETE_ID.matcher(text.substring(text.lastIndexOf('\n') + 1)).matches()) {
       throw createTruncationError("ends within a token id");
     }
     return new State(
         PemFiles.readPublicKeys(keysFile, Token.ALGORITHM),
-        text.lines().map(String::strip).filter(id -> !id.isEmpty()).collect(Collectors.toSet()),
+        TOKEN_ID
+            .matcher(text.toLowerCase(Locale.ROOT))
+            .results()
+            .map(match -> match.group(1))
+            .collect(Collectors.toSet()),
         new ConcurrentHashMap<>());
   }
 
