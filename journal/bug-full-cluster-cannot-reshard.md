@@ -2,10 +2,14 @@
 
 **Found by** the benchmark of a doubling in [cluster-changes.md](cluster-changes.md).
 
-**How it shows.** One keyspace fills 88% of three nodes. After three more have joined, its reshard is still refused for memory.
+**How it showed.** One keyspace filled 88% of three nodes. After three more had joined, its reshard was still refused for memory.
 
-**Cause.** All shards of a keyspace switch in one epoch, so both copies must fit into 80% of each node.
+**Cause.** Both copies had to fit into 80% of each node, but loads may fill 90%.
 
-**Open.** No fix was tried. It needs shards that split one at a time, which changes the image and every client's routing.
+**Fix.** A requested reshard has the limit of other requested work, 90%, at which the nodes already cancel a reshard. Automatic reshards keep 80%.
 
-**Test.** `ReshardPlanningTest.nearlyFullClusterReshardsAfterItHasDoubled`, expected to fail.
+**Test.** `ReshardPlanningTest.nearlyFullClusterReshardsAfterItHasDoubled`.
+
+**Cost.** Loads and backfills can be refused while such a reshard runs.
+
+**Limit.** A reshard still needs room for a whole second copy. Shards that split one at a time would change the image and every client's routing.

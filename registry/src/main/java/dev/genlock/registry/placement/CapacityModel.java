@@ -25,9 +25,11 @@ public final class CapacityModel {
     NEW_CACHE(0.6),
     /** A node gives up its caches beyond this. */
     KEPT_CACHE(0.75),
-    /** Optional copies: the moves that balance the nodes, and a reshard's second copy. */
+    /**
+     * Optional copies: the moves that balance the nodes, and an automatic reshard's second copy.
+     */
     REDISTRIBUTION(0.8),
-    /** Backfills, loads and rollbacks. The node itself stops them here. */
+    /** Backfills, loads, rollbacks and requested reshards. The node itself stops them here. */
     BACKGROUND(MemoryLimits.BACKGROUND_FRACTION),
     /** Copies that restore the replication factor or empty a draining node. */
     REPAIR(0.95);

@@ -44,13 +44,13 @@ final class ClusterCapacity {
     return (cancellation == null
             || CapacityModel.sumMemoryLimits(image.nodes().values())
                 > cancellation.memoryLimitBytes())
-        && findShortage(measured, shardCount) == null;
+        && findShortage(measured, shardCount, CapacityModel.Limit.REDISTRIBUTION) == null;
   }
 
   /** Explains why a second copy of the keyspace in {@code shardCount} shards does not fit. */
-  @Nullable String findShortage(KeyspaceLoad measured, int shardCount) {
+  @Nullable String findShortage(KeyspaceLoad measured, int shardCount, CapacityModel.Limit limit) {
     int voterCount = measured.voterCount();
-    if (nodes.size() < voterCount || !hasFreeMemory(measured, shardCount)) {
+    if (nodes.size() < voterCount || !hasFreeMemory(measured, shardCount, limit)) {
       return "the %d available store nodes have no room for %d more replicas of keyspace %d (%d bytes) in %d shards; add nodes"
           .formatted(
               nodes.size(),
@@ -67,7 +67,7 @@ final class ClusterCapacity {
   }
 
   /** The new replicas are spread evenly, so any node may receive the larger share. */
-  private boolean hasFreeMemory(KeyspaceLoad measured, int shardCount) {
+  private boolean hasFreeMemory(KeyspaceLoad measured, int shardCount, CapacityModel.Limit limit) {
     long bytesPerNode =
         measured.memoryBytes()
             / shardCount
@@ -76,6 +76,6 @@ final class ClusterCapacity {
         .allMatch(
             node ->
                 load.getMemoryCommittedBytes(node.id()) + bytesPerNode
-                    <= CapacityModel.Limit.REDISTRIBUTION.getBytes(node.memoryLimitBytes()));
+                    <= limit.getBytes(node.memoryLimitBytes()));
   }
 }

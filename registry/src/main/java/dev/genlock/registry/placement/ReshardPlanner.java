@@ -171,7 +171,10 @@ final class ReshardPlanner {
       }
     }
     String shortage =
-        capacity.findShortage(KeyspaceLoad.measure(image, load, keyspace), shardCount);
+        capacity.findShortage(
+            KeyspaceLoad.measure(image, load, keyspace),
+            shardCount,
+            CapacityModel.Limit.BACKGROUND);
     if (shortage != null) {
       throw GenlockException.limitExceeded(shortage);
     }

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store nodes never report a reshard as ready, so it stays in its first phase. */
 class ReshardPlanningTest {
@@ -56,12 +55,13 @@ class ReshardPlanningTest {
   }
 
   @Test
-  @ExpectedToFail("full-cluster-cannot-reshard")
   void nearlyFullClusterReshardsAfterItHasDoubled() {
     IntStream.range(3, 6).forEach(index -> registry.startStore("n" + index, "zone" + index % 3));
     // Three of the six shards on each node, which has 8 GiB.
     registry.stores.values().forEach(store -> store.memoryUsedBytes = 3600L << 20);
     setShardBytes(1200 << 20);
+    // No reshard starts within 5 s of a change of the nodes.
+    registry.loop.runForMillis(3_000);
 
     assertThat(startReshard(12)).hasSize(12);
   }
@@ -119,7 +119,8 @@ class ReshardPlanningTest {
   @Test
   void reshardIsRefusedTheMemoryThatABackfillHasReserved() {
     setShardBytes(100 << 20);
-    registry.catalogReservedBytes.put("n1", 6L << 30);
+    registry.catalogReservedBytes.put(
+        "n1", CapacityModel.Limit.BACKGROUND.getBytes(8L << 30) - (500 << 20));
 
     assertThatThrownBy(() -> startReshard(12)).hasMessageContaining("no room");
   }
