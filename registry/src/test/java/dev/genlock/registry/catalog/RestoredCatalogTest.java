@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
@@ -15,11 +16,14 @@ import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.ErasureManager;
+import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.machine.CatalogExport;
+import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -105,6 +109,35 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
+  @ExpectedToFail("reshard-ignores-idempotency-key")
+  void reshardRunsOnceForItsKeyInEachCluster() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var reshard = new AdminRequest.ReshardKeyspace(1, 64);
+    var firstReply = call(reshard, options.withExpectedEpoch(host.getImage().epoch()));
+    host.requestedShardCount = 0;
+    replace(1, getNow());
+
+    assertThat(call(reshard, options)).isEqualTo(firstReply);
+    assertThatThrownBy(() -> call(new AdminRequest.ReshardKeyspace(1, 32), options))
+        .hasMessageContaining("idempotency key");
+    assertThat(host.requestedShardCount).isZero();
+
+    restoreCatalog(target, exportCatalog(this));
+    target.call(reshard, options);
+    assertThat(target.host.requestedShardCount).isEqualTo(64);
+  }
+
+  @Test
+  @ExpectedToFail("reshard-ignores-idempotency-key")
+  void refusedReshardStaysRefusedUnderItsKey() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var reshard = new AdminRequest.ReshardKeyspace(1, 64);
+    assertRefused(ErrorCode.CONFLICT, () -> call(reshard, options.withExpectedEpoch(0L)));
+
+    assertRefused(ErrorCode.CONFLICT, () -> call(reshard, options));
+  }
+
+  @Test
   void unfinishedRollbackOfDataUnderItsOldKeyIsNeverReportedAsServed() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
     var rollback = new AdminRequest.RollBackSource("stats", 1, null);
@@ -138,6 +171,41 @@ class RestoredCatalogTest extends RestoreFixture {
         new AdminRequest.BeginRestore("id", exportCatalog(this), 0, 100, Map.of(), Map.of(), false);
 
     target.assertRefused(ErrorCode.CONFLICT, request).contains("release 0.3.0");
+  }
+
+  @Test
+  @ExpectedToFail("salvage-guesses-cluster-version")
+  void salvageFromABackupKeepsWhichErasuresPrecedeVersion3() {
+    CatalogFixture cluster = new CatalogFixture() {};
+    cluster.host.resetImage(ClusterVersion.INITIAL);
+    cluster.apply(formatSource(SETTINGS));
+    cluster.call(new AdminRequest.Erase(Map.of("restaurant", List.of("1"))));
+    cluster.call(new AdminRequest.UpgradeCluster());
+    cluster.call(new AdminRequest.Erase(Map.of("restaurant", List.of("2"))));
+    List<Erasure> records = cluster.call(new AdminRequest.ExportErasures()).records();
+
+    assertThat(salvageBackup(exportCatalog(cluster), cluster).completeErasures(records))
+        .map(Erasure::coversStoredRows)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-guesses-cluster-version")
+  void salvageFromABackupWithoutSourcesKeepsItsClusterVersion() {
+    byte[] catalog = exportCatalog(target);
+    target.apply(formatSource(SETTINGS));
+
+    assertThat(salvageBackup(catalog, target).version2ErasureIds()).isEmpty();
+  }
+
+  private static RestoreManager.BackupCatalog salvageBackup(
+      byte[] catalog, CatalogFixture cluster) {
+    ClusterLayout layout = ClusterLayout.fromImage(cluster.host.getImage());
+    return CatalogExport.decodeCatalog(
+        SalvagedCatalog.fromBackup("cluster", catalog)
+            .exportCatalog(layout, Map.of(), List.of(), cluster.getNow())
+            .reply()
+            .catalog());
   }
 
   @Test
