@@ -2,10 +2,14 @@
 
 **Found by** a review of [memory-admission.md](memory-admission.md).
 
-**How it shows.** After an election a second load is admitted, although it does not fit beside a running one. The store nodes' own limit then fails either load midway.
+**How it showed.** After an election a second load was admitted, although it did not fit beside a running one. The store nodes' own limit then failed either load midway.
 
-**Cause.** Reservations are only in the leader's `MemoryLedger`.
+**Cause.** Reservations were only in the leader's `MemoryLedger`.
 
-**Open.** No fix was tried. A merge load has no log entry before its seal, so a fix needs a new command and snapshot field, or loaders that renew their reservation.
+**Fix.** From cluster version 3 on, the leader logs each reservation before it replies, with the nodes' memory use at that time, and logs its end. A new leader starts from those, and credits the growth since. Backups hold none.
 
-**Test.** `MemoryAdmissionTest.loadKeepsItsReservationUnderANewLeader`, expected to fail.
+**Tests.** `MemoryAdmissionTest.loadKeepsItsReservationUnderANewLeader` and `snapshotHoldsOnlyTheReservationsOfRunningLoads`.
+
+**Cost.** Two more commits for each load, two commands and a snapshot field.
+
+**Limit.** A replace load's reservation is the commit after its start, so an election between the two still loses it.

@@ -21,7 +21,6 @@ import dev.genlock.protocol.control.RowSample;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {
@@ -132,7 +131,6 @@ class MemoryAdmissionTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("new-leader-forgets-reservations")
   void loadKeepsItsReservationUnderANewLeader() {
     call(createLoad(200_000));
 
@@ -140,6 +138,24 @@ class MemoryAdmissionTest extends DataVersionFixture {
     host.catalog.onLeadershipChanged(true);
 
     assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
+  }
+
+  @Test
+  void snapshotHoldsOnlyTheReservationsOfRunningLoads() {
+    BeginLoad otherLoad = new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES);
+    call(createLoad(200_000));
+    byte[] snapshot = host.catalog.captureSnapshot().get();
+    call(new AdminRequest.SealLoad("stats", 1, 0, 0, null, null, false));
+    host.catalog.onLeadershipChanged(true);
+    call(otherLoad, AdminOptions.DEFAULT.withDryRun(true));
+
+    host.catalog.decodeSnapshot(snapshot).run();
+    host.catalog.onLeadershipChanged(true);
+
+    assertRefused(INSUFFICIENT_MEMORY, otherLoad);
+    advanceTime(MINUTE);
+    call(otherLoad);
+    assertThat(host.catalog.getStateMachine().listReservations()).hasSize(1);
   }
 
   @Test

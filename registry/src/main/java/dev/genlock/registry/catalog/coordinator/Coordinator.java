@@ -405,13 +405,12 @@ public final class Coordinator {
     }
     // The log must hold no rows, because an erasure could not remove them.
     return execute(call, new Command.StageDataChange(load.withSampleRows(null), report), evidence)
-        .thenApply(
-            reply -> {
-              if (!call.options().dryRun()) {
-                admission.reserveReplace(load, report);
-              }
-              return reply;
-            });
+        .thenCompose(
+            reply ->
+                call.options().dryRun()
+                    ? CompletableFuture.completedFuture(reply)
+                    // The load has begun, whether or not its reservation is committed.
+                    : admission.reserveReplace(load, report).handle((_, _) -> reply));
   }
 
   private CompletableFuture<byte[]> registerManifest(

@@ -13,6 +13,7 @@ import dev.genlock.registry.catalog.generation.MemoryEstimator;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.LoadReservation.LoadId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -119,11 +120,11 @@ final class MemoryAdmission {
               // Without a sample, only the keys beyond the stored number are known to be new.
               long newKeyCount = rows.isEmpty() ? 0 : Math.round(newFraction * request.rowCount());
               return measureLoad(source, rows, request.rowCount(), request.byteCount(), false)
-                  .thenApply(report -> reserveMerge(request, newKeyCount, report, dryRun));
+                  .thenCompose(report -> reserveMerge(request, newKeyCount, report, dryRun));
             });
   }
 
-  private BeginLoadReply reserveMerge(
+  private CompletableFuture<BeginLoadReply> reserveMerge(
       AdminRequest.BeginLoad request, long newKeyCount, MemoryReport report, boolean dryRun) {
     CatalogEditor editor = leader.createEditor();
     SourceGeneration source = editor.getSource(request.source(), request.generation());
@@ -133,17 +134,16 @@ final class MemoryAdmission {
     }
     MemoryEstimator memory = new MemoryEstimator(editor, report).addKeys(keyCounts);
     memory.checkFits("the load of " + editor.getSourceName(source.id()));
-    if (!dryRun) {
-      ledger.reserveForLoad(
-          new MemoryLedger.LoadId(
-              new GenerationName(request.source(), request.generation()), false),
-          memory.getRequiredBytesByNode());
-    }
-    return new BeginLoadReply(
-        editor.getEpoch(),
-        Timestamps.toInstant(editor.nowMicros),
-        memory.getRequiredBytes(),
-        memory.getAvailableBytes());
+    BeginLoadReply reply =
+        new BeginLoadReply(
+            editor.getEpoch(),
+            Timestamps.toInstant(editor.nowMicros),
+            memory.getRequiredBytes(),
+            memory.getAvailableBytes());
+    LoadId load = new LoadId(new GenerationName(request.source(), request.generation()), false);
+    return dryRun
+        ? CompletableFuture.completedFuture(reply)
+        : ledger.reserveForLoad(load, memory.getRequiredBytesByNode()).thenApply(_ -> reply);
   }
 
   /** Returns the report for a replace load or a rollback of data. */
@@ -159,13 +159,13 @@ final class MemoryAdmission {
   /**
    * Reserves the memory of a replace load that the state machine has accepted on {@code report}.
    */
-  void reserveReplace(AdminRequest.BeginReplace request, MemoryReport report) {
+  CompletableFuture<?> reserveReplace(AdminRequest.BeginReplace request, MemoryReport report) {
     CatalogEditor editor = leader.createEditor();
     Map<Integer, Long> keyCounts = new TreeMap<>();
     SourceManager.getFedIds(editor.getSource(request.source(), request.generation()))
         .forEach(fedId -> keyCounts.put(fedId, request.rowCount()));
-    ledger.reserveForLoad(
-        new MemoryLedger.LoadId(new GenerationName(request.source(), request.generation()), true),
+    return ledger.reserveForLoad(
+        new LoadId(new GenerationName(request.source(), request.generation()), true),
         new MemoryEstimator(editor, report).addKeys(keyCounts).getRequiredBytesByNode());
   }
 
@@ -208,7 +208,7 @@ final class MemoryAdmission {
               }
               return ledger.createReport(
                   rowBytes,
-                  new MemoryLedger.LoadId(
+                  new LoadId(
                       new GenerationName(source.definition().name(), source.number()), staged));
             });
   }

@@ -1,7 +1,7 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
@@ -9,22 +9,30 @@ import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.generation.MemoryEstimator;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.LoadReservation;
+import dev.genlock.registry.catalog.state.LoadReservation.LoadId;
 import dev.genlock.registry.placement.CapacityModel;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's account of table memory: the measured sizes of rows, and what running work has
- * reserved. It is not replicated. A new leader measures running backfills again and forgets the
- * reservations of loads, which the store nodes' own limit then still bounds.
+ * reserved. A new leader measures running backfills again, and finds the reservations of loads in
+ * the log.
  */
 final class MemoryLedger {
   /** A load that adds nothing for this long has lost its loader, or only rewrites stored keys. */
@@ -38,26 +46,20 @@ final class MemoryLedger {
   /** The memory that a load has yet to fill, and each node's use when it was last credited. */
   private static final class Reservation {
     final Map<String, Long> remainingBytes = new TreeMap<>();
-    Map<String, Long> usedBytes = Map.of();
+    final Map<String, Long> usedBytes = new TreeMap<>();
     long activeNanos;
   }
-
-  /**
-   * A generation's merge load and its replace load can run together, so each has a reservation.
-   *
-   * @param staged whether the reservation ends with the source's staged data version
-   */
-  record LoadId(GenerationName source, boolean staged) {}
 
   private final Leader leader;
   private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
   private final Map<Integer, Double> sourceRowBytes = new HashMap<>();
   private final SortedMap<Integer, Long> backfilledRowCounts = new TreeMap<>();
   private final Map<String, Measurement> viewMeasurements = new HashMap<>();
-  private final Map<LoadId, Reservation> reservationsByLoad = new HashMap<>();
+  private final Map<LoadId, Reservation> reservationsByLoad = new LinkedHashMap<>();
 
   MemoryLedger(Leader leader) {
     this.leader = leader;
+    leader.stateMachine.listReservations().forEach(this::addReservation);
   }
 
   /** Records the sizes of the tables in a survey. */
@@ -90,24 +92,48 @@ final class MemoryLedger {
     return rowCounts.getOrDefault(sourceId, 0L);
   }
 
-  /** Reserves memory for a load, in place of its earlier reservation. */
-  void reserveForLoad(LoadId load, Map<String, Long> bytesByNode) {
+  /** Reserves memory for a load at once, in place of its earlier reservation, and logs that. */
+  CompletableFuture<?> reserveForLoad(LoadId load, Map<String, Long> bytesByNode) {
+    LoadReservation reservation =
+        new LoadReservation(
+            load,
+            new TreeMap<>(bytesByNode),
+            new TreeMap<>(getUsedBytes(leader.host.describeNodes())));
+    addReservation(reservation);
+    return logOperation(new Command.ReserveMemory(reservation));
+  }
+
+  private void addReservation(LoadReservation admitted) {
     Reservation reservation = new Reservation();
-    reservation.remainingBytes.putAll(bytesByNode);
-    reservation.usedBytes = getUsedBytes(leader.host.describeNodes());
+    reservation.remainingBytes.putAll(admitted.requiredBytes());
+    reservation.usedBytes.putAll(admitted.usedBytes());
     reservation.activeNanos = leader.host.getLoop().getNanoTime();
-    reservationsByLoad.put(load, reservation);
+    reservationsByLoad.put(admitted.load(), reservation);
   }
 
   void releaseLoad(String source, int generation) {
     // A refused seal may have any name and number.
-    reservationsByLoad
-        .keySet()
-        .removeIf(
-            load ->
-                !load.staged
-                    && load.source.name().equals(source)
-                    && load.source.number() == generation);
+    releaseLoads(
+        (load, _) ->
+            !load.staged()
+                && load.source().name().equals(source)
+                && load.source().number() == generation);
+  }
+
+  /** If a release is not committed, the next leader ends that reservation as an idle one. */
+  private void releaseLoads(BiPredicate<LoadId, Reservation> hasEnded) {
+    for (LoadId load : List.copyOf(reservationsByLoad.keySet())) {
+      if (hasEnded.test(load, Objects.requireNonNull(reservationsByLoad.get(load)))) {
+        reservationsByLoad.remove(load);
+        var _ = logOperation(new Command.ReleaseMemory(load));
+      }
+    }
+  }
+
+  private CompletableFuture<?> logOperation(Command.Operation operation) {
+    return leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        ? leader.execute(operation, leader.createEmptyEvidence(), Leader.INTERNAL, "")
+        : CompletableFuture.completedFuture(null);
   }
 
   /** Returns what backfills and loads have reserved on each node and not filled yet. */
@@ -210,16 +236,20 @@ final class MemoryLedger {
           reservation.activeNanos = nowNanos;
         }
       }
-      reservation.usedBytes = usedBytes;
+      usedBytes.forEach(
+          (nodeId, bytes) -> {
+            // A node has 0 until its first heartbeat to this leader.
+            if (bytes > 0) {
+              reservation.usedBytes.put(nodeId, bytes);
+            }
+          });
     }
     CatalogEditor editor = leader.createEditor();
-    reservationsByLoad
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getKey().staged
-                    ? editor.getDataHistory(entry.getKey().source.name()).pending() == null
-                    : nowNanos - entry.getValue().activeNanos > IDLE_LOAD_TIMEOUT_NANOS);
+    releaseLoads(
+        (load, reservation) ->
+            load.staged()
+                ? editor.getDataHistory(load.source().name()).pending() == null
+                : nowNanos - reservation.activeNanos > IDLE_LOAD_TIMEOUT_NANOS);
   }
 
   private static long getFreeBytes(NodesReply.StoreNode node) {

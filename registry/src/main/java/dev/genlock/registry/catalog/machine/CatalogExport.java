@@ -45,7 +45,12 @@ public final class CatalogExport {
     editor.image.deployments.getAll().values().forEach(image.deployments::put);
     CatalogSnapshot snapshot =
         CatalogSnapshot.of(
-            editor.toState(), retryRecords.replies(), retryRecords.writes(), history, List.of());
+            editor.toState(),
+            retryRecords.replies(),
+            retryRecords.writes(),
+            history,
+            List.of(),
+            List.of());
     byte[] bytes =
         MessageCodec.encodeVersioned(
             FORMAT_VERSION,

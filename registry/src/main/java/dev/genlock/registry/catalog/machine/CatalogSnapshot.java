@@ -11,6 +11,7 @@ import dev.genlock.registry.catalog.state.CatalogUpload;
 import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.LoadReservation;
 import dev.genlock.registry.catalog.state.RestoreState;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.SavedReply;
@@ -43,7 +44,8 @@ record CatalogSnapshot(
     List<RecentCommand> recentCommands,
     long purgedErasureEpoch,
     @Nullable CatalogUpload catalogUpload,
-    @Nullable RestoreState restore) {
+    @Nullable RestoreState restore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<LoadReservation> reservations) {
 
   static final byte FORMAT_VERSION = 1;
 
@@ -90,7 +92,8 @@ record CatalogSnapshot(
       List<SavedReply> replies,
       List<WriteLedger.Entry> writes,
       List<HistoryReply.Entry> history,
-      List<RecentCommand> recentCommands) {
+      List<RecentCommand> recentCommands,
+      List<LoadReservation> reservations) {
     return new CatalogSnapshot(
         state.lastTableId(),
         state.lastKeyspaceId(),
@@ -109,7 +112,8 @@ record CatalogSnapshot(
         recentCommands,
         state.purgedErasureEpoch(),
         state.catalogUpload(),
-        state.restore());
+        state.restore(),
+        reservations);
   }
 
   CatalogState toState() {

@@ -39,12 +39,14 @@ import dev.genlock.registry.catalog.rollout.RolloutManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.LoadReservation;
 import dev.genlock.registry.catalog.state.RetryRecords;
 import dev.genlock.registry.catalog.state.SavedReply;
 import dev.genlock.registry.host.CatalogHost;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class CatalogStateMachine {
   private final CatalogHost host;
   private final LinkedHashMap<Long, RecentCommand> recentCommands = new LinkedHashMap<>();
   private final BackupDecoder backupDecoder = new BackupDecoder();
+  private final Map<LoadReservation.LoadId, LoadReservation> reservations = new LinkedHashMap<>();
   private CatalogState state = CatalogState.EMPTY;
   private ReplyCache replies = new ReplyCache();
   private WriteLedger writes = new WriteLedger();
@@ -70,6 +73,10 @@ public final class CatalogStateMachine {
 
   public CatalogState getState() {
     return state;
+  }
+
+  public List<LoadReservation> listReservations() {
+    return List.copyOf(reservations.values());
   }
 
   public BackupDecoder getBackupDecoder() {
@@ -178,10 +185,11 @@ public final class CatalogStateMachine {
     List<HistoryReply.Entry> history = auditLog.getEntries();
     List<WriteLedger.Entry> writeEntries = writes.getEntries();
     List<RecentCommand> commands = List.copyOf(recentCommands.values());
+    List<LoadReservation> loads = listReservations();
     return () ->
         MessageCodec.encodeVersioned(
             CatalogSnapshot.FORMAT_VERSION,
-            CatalogSnapshot.of(captured, replyEntries, writeEntries, history, commands));
+            CatalogSnapshot.of(captured, replyEntries, writeEntries, history, commands, loads));
   }
 
   /** Decodes on any thread. The result replaces the state. */
@@ -199,6 +207,10 @@ public final class CatalogStateMachine {
       }
       auditLog = new AuditLog();
       snapshot.history().forEach(auditLog::add);
+      reservations.clear();
+      if (snapshot.reservations() != null) {
+        snapshot.reservations().forEach(entry -> reservations.put(entry.load(), entry));
+      }
       recentCommands.clear();
       snapshot.recentCommands().forEach(command -> recentCommands.put(command.id(), command));
     };
@@ -283,6 +295,9 @@ public final class CatalogStateMachine {
         excess.removeRecords(editor);
         return reply;
       }
+      case Command.ReserveMemory(LoadReservation reservation) ->
+          reservations.put(reservation.load(), reservation);
+      case Command.ReleaseMemory release -> reservations.remove(release.load());
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
@@ -323,6 +338,8 @@ public final class CatalogStateMachine {
           Command.FailWork _,
           Command.RecoverShard _,
           Command.Refuse _,
+          Command.ReserveMemory _,
+          Command.ReleaseMemory _,
           Command.RecordEvidence _ ->
           true;
       case Command.Execute(AdminRequest<?> request) ->

@@ -15,6 +15,7 @@ import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.ShardRecoveryManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.LoadReservation;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,12 @@ public record Command(
 
   /** A collection that also removes {@code excess}. From cluster version 3 on. */
   public record CollectExcess(ExcessRecords excess) implements Operation {}
+
+  /** A load's reservation, which replaces its earlier one. From cluster version 3 on. */
+  public record ReserveMemory(LoadReservation reservation) implements Operation {}
+
+  /** The end of a load's reservation. From cluster version 3 on. */
+  public record ReleaseMemory(LoadReservation.LoadId load) implements Operation {}
 
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}
