@@ -109,7 +109,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("reshard-ignores-idempotency-key")
   void reshardRunsOnceForItsKeyInEachCluster() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
     var reshard = new AdminRequest.ReshardKeyspace(1, 64);
@@ -128,7 +127,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("reshard-ignores-idempotency-key")
   void refusedReshardStaysRefusedUnderItsKey() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
     var reshard = new AdminRequest.ReshardKeyspace(1, 64);

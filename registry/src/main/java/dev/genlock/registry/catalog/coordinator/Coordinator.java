@@ -516,11 +516,26 @@ public final class Coordinator {
   /** The placement planner's command carries a reshard, so it does not pass through the catalog. */
   private CompletableFuture<byte[]> startReshard(
       AdminRequest.ReshardKeyspace request, AdminOptions options) {
+    String key = options.dryRun() ? null : options.idempotencyKey();
+    byte[] firstReply =
+        key == null
+            ? null
+            : leader.stateMachine.findReply(key, IdempotencyKeys.computeHash(request));
+    if (firstReply != null) {
+      return CompletableFuture.completedFuture(firstReply);
+    }
     options.checkExpectedEpoch(leader.host.getImage().epoch());
     return leader
         .host
         .startReshard(request.keyspaceId(), request.shardCount(), options.dryRun())
-        .thenCompose(_ -> encodeReply(new EpochReply(leader.host.getImage().epoch())));
+        .thenCompose(
+            _ ->
+                key != null && leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                    ? execute(
+                        new AdminEnvelope(request, options.withExpectedEpoch(null)),
+                        new Command.RecordReshard(),
+                        leader.createEmptyEvidence())
+                    : encodeReply(new EpochReply(leader.host.getImage().epoch())));
   }
 
   private CompletableFuture<byte[]> retireSource(AdminEnvelope call, String name) {

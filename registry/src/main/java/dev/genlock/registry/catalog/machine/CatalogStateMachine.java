@@ -298,7 +298,7 @@ public final class CatalogStateMachine {
       case Command.ReserveMemory(LoadReservation reservation) ->
           reservations.put(reservation.load(), reservation);
       case Command.ReleaseMemory release -> reservations.remove(release.load());
-      case Command.RecordEvidence _ -> {}
+      case Command.RecordEvidence _, Command.RecordReshard _ -> {}
     }
     return new EpochReply(editor.getEpoch());
   }
@@ -327,6 +327,7 @@ public final class CatalogStateMachine {
 
   private static boolean concernsNodes(Command.Operation operation) {
     return operation instanceof Command.RecoverShard
+        || operation instanceof Command.RecordReshard
         || (operation instanceof Command.Execute(AdminRequest.MembershipChange change)
             && !(change instanceof AdminRequest.PinKeyspace));
   }
@@ -338,6 +339,7 @@ public final class CatalogStateMachine {
           Command.FailWork _,
           Command.RecoverShard _,
           Command.Refuse _,
+          Command.RecordReshard _,
           Command.ReserveMemory _,
           Command.ReleaseMemory _,
           Command.RecordEvidence _ ->

@@ -108,6 +108,9 @@ public record Command(
   /** The end of a load's reservation. From cluster version 3 on. */
   public record ReleaseMemory(LoadReservation.LoadId load) implements Operation {}
 
+  /** Saves the reply to a reshard, which the planner has started. From cluster version 3 on. */
+  public record RecordReshard() implements Operation {}
+
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}
 
