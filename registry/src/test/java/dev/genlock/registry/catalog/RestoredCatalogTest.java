@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -172,7 +171,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-guesses-cluster-version")
   void salvageFromABackupKeepsWhichErasuresPrecedeVersion3() {
     CatalogFixture cluster = new CatalogFixture() {};
     cluster.host.resetImage(ClusterVersion.INITIAL);
@@ -188,7 +186,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-guesses-cluster-version")
   void salvageFromABackupWithoutSourcesKeepsItsClusterVersion() {
     byte[] catalog = exportCatalog(target);
     target.apply(formatSource(SETTINGS));

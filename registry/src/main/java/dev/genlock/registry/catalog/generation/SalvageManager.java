@@ -4,7 +4,6 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
-import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
@@ -56,10 +55,6 @@ public final class SalvageManager {
     RestoreManager.checkNotRestoring(editor);
     ClusterImage image = layout.toImage();
     editor.image.skipToEpoch(image.epoch());
-    if (editor.progress.values().stream().anyMatch(progress -> progress.deliveries() != null)) {
-      // A backup's image has no cluster version.
-      editor.image.raiseClusterVersion(ClusterVersion.RELEASE_0_3);
-    }
     adoptKeyspaces(editor, image);
     List<String> changes = new ArrayList<>();
     Map<Integer, SourceGeneration> oldSources = editor.image.sources.getAll();

@@ -36,6 +36,16 @@ public final class CatalogExport {
       String clusterId,
       List<HistoryReply.Entry> history,
       RetryRecords retryRecords) {
+    return exportCatalog(
+        editor, clusterId, history, retryRecords, listVersion2ErasureIds(editor.image));
+  }
+
+  static CatalogReply exportCatalog(
+      CatalogEditor editor,
+      String clusterId,
+      List<HistoryReply.Entry> history,
+      RetryRecords retryRecords,
+      @Nullable List<Long> version2ErasureIds) {
     RestoreManager.checkNotRestoring(editor);
     ImageEditor image = new ImageEditor(ClusterImage.EMPTY);
     image.skipToEpoch(editor.getEpoch());
@@ -55,11 +65,7 @@ public final class CatalogExport {
         MessageCodec.encodeVersioned(
             FORMAT_VERSION,
             PackedValue.pack(
-                new Content(
-                    editor.nowMicros,
-                    image.toDelta(),
-                    snapshot,
-                    listVersion2ErasureIds(editor.image))));
+                new Content(editor.nowMicros, image.toDelta(), snapshot, version2ErasureIds)));
     List<CatalogReply.SourceTable> sources =
         editor.image.sources.getAll().values().stream()
             .map(
@@ -71,7 +77,8 @@ public final class CatalogExport {
         clusterId, editor.getEpoch(), Timestamps.toInstant(editor.nowMicros), sources, bytes);
   }
 
-  private static @Nullable List<Long> listVersion2ErasureIds(ImageEditor image) {
+  /** Returns null below cluster version 3, which is how a backup states its version. */
+  static @Nullable List<Long> listVersion2ErasureIds(ImageEditor image) {
     return !image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
         ? null
         : image.erasures.getAll().values().stream()

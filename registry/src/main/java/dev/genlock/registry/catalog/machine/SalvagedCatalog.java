@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.CatalogReply;
@@ -57,7 +58,7 @@ public final class SalvagedCatalog {
             machine.getState(),
             machine.getAllHistory(),
             machine.getRetryRecords(),
-            null),
+            CatalogExport.listVersion2ErasureIds(new ImageEditor(image))),
         isInTimelines);
   }
 
@@ -162,10 +163,19 @@ public final class SalvagedCatalog {
     CatalogEditor editor =
         new CatalogEditor(
             catalog.state(), new ImageEditor(catalog.image()), catalog.timeMicros(), 0, false);
+    if (catalog.version2ErasureIds() != null) {
+      // A backup's image has no cluster version.
+      editor.image.raiseClusterVersion(ClusterVersion.RELEASE_0_3);
+    }
     List<String> changes =
         SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds, salvageTime);
     return new Export(
-        CatalogExport.exportCatalog(editor, clusterId, catalog.history(), catalog.retryRecords()),
+        CatalogExport.exportCatalog(
+            editor,
+            clusterId,
+            catalog.history(),
+            catalog.retryRecords(),
+            catalog.version2ErasureIds()),
         changes);
   }
 }
