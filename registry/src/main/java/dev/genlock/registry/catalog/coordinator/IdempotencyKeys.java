@@ -7,6 +7,7 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -98,7 +99,9 @@ final class IdempotencyKeys {
       throw refusal;
     }
     return leader.execute(
-        new Command.Refuse(new Refusal(refusal.getCode(), refusal.getMessage())),
+        new Command.Refuse(
+            new Refusal(refusal.getCode(), refusal.getMessage()),
+            CatalogStateMachine.isAboutNodes(call.request())),
         leader.createEmptyEvidence(),
         call.options(),
         requestHash);

@@ -288,7 +288,7 @@ public final class CatalogStateMachine {
       case Command.RecoverShard recover -> {
         return recoverShard(editor, recover);
       }
-      case Command.Refuse(Refusal refusal) ->
+      case Command.Refuse(Refusal refusal, _) ->
           throw new GenlockException(refusal.code(), refusal.message());
       case Command.CollectExcess(ExcessRecords excess) -> {
         GarbageReply reply = GarbageCollector.collectGarbage(editor, command.evidence());
@@ -328,8 +328,15 @@ public final class CatalogStateMachine {
   private static boolean concernsNodes(Command.Operation operation) {
     return operation instanceof Command.RecoverShard
         || operation instanceof Command.RecordReshard
-        || (operation instanceof Command.Execute(AdminRequest.MembershipChange change)
-            && !(change instanceof AdminRequest.PinKeyspace));
+        || (operation instanceof Command.Refuse refuse && refuse.concernsNodes())
+        || (operation instanceof Command.Execute execute && isAboutNodes(execute.request()));
+  }
+
+  /** Returns whether the outcome of {@code request} says nothing about a restored cluster. */
+  public static boolean isAboutNodes(AdminRequest<?> request) {
+    return request instanceof AdminRequest.ReshardKeyspace
+        || (request instanceof AdminRequest.MembershipChange
+            && !(request instanceof AdminRequest.PinKeyspace));
   }
 
   private static boolean isAllowedDuringRestore(Command.Operation operation) {

@@ -97,7 +97,7 @@ public record Command(
       implements Operation {}
 
   /** The leader's refusal of a request that has an idempotency key. From cluster version 3 on. */
-  public record Refuse(Refusal refusal) implements Operation {}
+  public record Refuse(Refusal refusal, boolean concernsNodes) implements Operation {}
 
   /** A collection that also removes {@code excess}. From cluster version 3 on. */
   public record CollectExcess(ExcessRecords excess) implements Operation {}
