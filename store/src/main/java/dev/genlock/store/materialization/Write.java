@@ -121,6 +121,10 @@ final class Write {
     return kind == Kind.COPY || kind == Kind.IMPORT;
   }
 
+  boolean isLoadOrRestore() {
+    return isMergeLoad || kind == Kind.SNAPSHOT || kind == Kind.RESTORE;
+  }
+
   RowBlockReader readRemainingRows() {
     return new RowBlockReader(rows, offset, rows.length - offset);
   }

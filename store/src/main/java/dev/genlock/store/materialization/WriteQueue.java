@@ -127,13 +127,13 @@ final class WriteQueue {
   }
 
   /**
-   * A write that has begun continues, except for a restore on a worker: its client repeats it in
-   * smaller messages, which must not wait behind it.
+   * A write that has begun continues, except for a load or restore on a worker: its client repeats
+   * it in smaller messages, which must not wait behind it.
    */
   private boolean mayTimeOut(Write first) {
     return expandedSlices.isEmpty()
         ? first.offset == 0
-        : first.offset > 0 && first.kind == Write.Kind.RESTORE;
+        : first.offset > 0 && first.isLoadOrRestore();
   }
 
   void failAll(GenlockException failure) {

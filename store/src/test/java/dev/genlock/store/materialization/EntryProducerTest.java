@@ -31,7 +31,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryProducerTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -414,7 +413,6 @@ class EntryProducerTest {
   }
 
   @Test
-  @ExpectedToFail("repeated-costly-load-times-out")
   void costlyLoadThatOutlastsItsAttemptDoesNotBlockTheRepeat() {
     shard.addStoredView();
     int loadId = shard.beginLoad(900);
@@ -428,6 +426,7 @@ class EntryProducerTest {
     shard.runUntilIdle();
 
     assertThat(large.failure).hasMessageContaining("waited for over 5 s");
+    assertThat(shard.write(Write.Kind.SNAPSHOT, loadId, rows[39_999]).failure).isNull();
   }
 
   @Test
