@@ -1,4 +1,4 @@
-# After an imported erasure, a replay undoes a correction (open)
+# After an imported erasure, a replay undoes a correction
 
 **Found by** an independent tester of the core.
 
@@ -6,6 +6,13 @@
 
 **Cause.** An erasure removes a correction by its event time, together with the trailer that holds its position.
 
-**Fix.** None. Judging a correction by its position would keep values that are dated before the erasure. A tombstone with that position would have to be made wherever an erased row is dropped or counts as absent: sweeps of tables and archives, writes before the sweep, merges, reshards and restores. That was not attempted. A cluster that imports the erasure first also serves the bad row, because it ignores such a correction.
+**Fix.** An erased row whose position or revoked times follow the erasure becomes a placeholder with the same trailer and no values. `ErasureIndex.findPlaceholder` decides that for sweeps of tables and archives,
+for writes that precede the sweep, and for the rows that merges, reshards and restores copy. Reads treat a placeholder as an absent row. The checker's model now keeps that position too.
 
-**Test.** `CorrectionTest.importedErasureLeavesACorrectedRowSuperseded` is expected to fail.
+**Rejected.** Judging a correction by its position would keep values that are dated before the erasure.
+
+**Test.** `CorrectionTest.importedErasureLeavesACorrectedRowSuperseded`, and `RowModelTest.importedErasureKeepsThePositionsOfCorrections`, which mixes imports with future rows, delayed corrections, loads and rollbacks.
+
+**Cost.** The bytes of such a key outlast the purge, as they would in the later row that the correction replaced. An erasure that follows all rows of its key leaves nothing.
+
+**Not changed.** A correction that arrives after the erasure and is dated before it is ignored, and counted as superseded. An erasure from before cluster version 3 leaves no placeholder.

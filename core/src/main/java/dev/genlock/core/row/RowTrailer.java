@@ -1,5 +1,6 @@
 package dev.genlock.core.row;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +153,7 @@ public final class RowTrailer {
 
   /**
    * Returns a tombstone that precedes every row of its key. With a trailer, it holds the superseded
-   * times of a key that a data version lacks.
+   * times of a key that a data version lacks, or the position of an erased correction.
    */
   public static byte[] createPlaceholder(int tag) {
     byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
@@ -161,6 +162,21 @@ public final class RowTrailer {
     row[RowHeader.FLAGS_OFFSET] = RowHeader.TOMBSTONE_FLAG | RowHeader.SOURCE_FLAG;
     LittleEndian.putLong(row, RowHeader.CREATED_TIME_OFFSET, Timestamps.MIN_MICROS);
     return row;
+  }
+
+  /** Returns a placeholder with the trailer of {@code row}, which must have one. */
+  public static byte[] convertToPlaceholder(byte[] row, int offset, int length) {
+    byte[] result =
+        Arrays.copyOf(
+            createPlaceholder(RowHeader.getTag(row, offset)), RowHeader.SOURCE_HEADER_SIZE + SIZE);
+    result[RowHeader.FLAGS_OFFSET] |= RowHeader.TRAILER_FLAG;
+    System.arraycopy(
+        row,
+        offset + getValueLength(row, offset, length),
+        result,
+        RowHeader.SOURCE_HEADER_SIZE,
+        SIZE);
+    return result;
   }
 
   public static boolean isPlaceholder(byte[] row, int offset) {

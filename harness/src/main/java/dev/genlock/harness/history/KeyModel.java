@@ -281,7 +281,9 @@ final class KeyModel {
         (state, _) -> {
           StoredRow served = state.served();
           boolean sameTime =
-              served == null || served.row().eventTimeMicros() == row.eventTimeMicros();
+              served == null
+                  || served.isErased()
+                  || served.row().eventTimeMicros() == row.eventTimeMicros();
           return sameTime && isReturned(row, state) ? List.of(state) : List.of();
         });
   }

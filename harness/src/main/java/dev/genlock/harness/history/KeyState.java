@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +50,10 @@ record KeyState(
 
     StoredRow(RowWrite row) {
       this(row, row.eventTimeMicros(), 0);
+    }
+
+    boolean isErased() {
+      return row.eventTimeMicros() == Long.MIN_VALUE;
     }
   }
 
@@ -114,14 +117,13 @@ record KeyState(
 
   /** Returns the state without the rows that are dated up to {@code timeMicros}. */
   KeyState erase(int newErasureCount, long timeMicros) {
-    Predicate<@Nullable StoredRow> isErased =
-        stored -> stored == null || stored.row.eventTimeMicros() <= timeMicros;
-    Map<Integer, StoredRow> corrected = new HashMap<>(correctedRowsByVersion);
-    corrected.values().removeIf(isErased);
+    Map<Integer, StoredRow> corrected = new HashMap<>();
+    correctedRowsByVersion.forEach(
+        (number, row) -> corrected.compute(number, (_, _) -> eraseRow(row, timeMicros)));
     return new KeyState(
         version,
-        isErased.test(served) ? null : served,
-        isErased.test(written) ? null : written,
+        eraseRow(served, timeMicros),
+        eraseRow(written, timeMicros),
         corrected,
         correctionNumber,
         revocationNumber,
@@ -186,6 +188,19 @@ record KeyState(
         revocationNumber,
         erasureCount,
         Long.MIN_VALUE);
+  }
+
+  /** An erased correction keeps a position that follows {@code timeMicros}. */
+  private static @Nullable StoredRow eraseRow(@Nullable StoredRow stored, long timeMicros) {
+    if (stored == null || stored.orderMicros <= timeMicros) {
+      return null;
+    }
+    return stored.row.eventTimeMicros() > timeMicros
+        ? stored
+        : new StoredRow(
+            new RowWrite(stored.row.key(), Long.MIN_VALUE, Long.MIN_VALUE, true),
+            stored.orderMicros,
+            stored.correctionNumber);
   }
 
   private static StoredRow selectNewer(@Nullable StoredRow stored, StoredRow row) {

@@ -4,6 +4,7 @@ import dev.genlock.core.row.DerivedColumnWriter;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
@@ -127,12 +128,14 @@ final class EntryBuilder {
   void removeRow(int tableId, RowBlockReader row) {
     int baseId = TableIds.getBaseId(tableId);
     if (TableIds.isArchive(tableId)) {
+      // The placeholders of a key differ only in their trailers.
+      boolean isPlaceholder = RowTrailer.isPlaceholder(row.getBuffer(), row.getRowOffset());
       sourceRows.append(
           TableIds.toArchiveRemoval(baseId),
           row,
           row.getBuffer(),
           row.getRowOffset(),
-          RowHeader.SOURCE_HEADER_SIZE);
+          isPlaceholder ? row.getRowLength() : RowHeader.SOURCE_HEADER_SIZE);
       return;
     }
     addSourceRow(tableId, row.computeKeyHash(), row, row.getBuffer(), 0, 0);

@@ -62,6 +62,20 @@ final class ErasureIndex {
             && RowTrailer.getEpoch(row, offset, length) < erasure.epoch());
   }
 
+  /**
+   * Returns the placeholder that {@code erasure} leaves of the row, or null if it keeps the row or
+   * leaves nothing. It goes on superseding the replaced rows that are dated after the erasure.
+   */
+  static byte @Nullable [] findPlaceholder(
+      @Nullable Erasure erasure, byte[] row, int offset, int length) {
+    return erasure != null
+            && erasure.coversStoredRows()
+            && isErased(erasure, row, offset, length)
+            && RowTrailer.getLatestMicros(row, offset, length) > erasure.timeMicros()
+        ? RowTrailer.convertToPlaceholder(row, offset, length)
+        : null;
+  }
+
   /** Returns whether a row with this event time can have been written before the erasure. */
   static boolean mayPrecede(long eventTimeMicros, long erasureTimeMicros) {
     return eventTimeMicros

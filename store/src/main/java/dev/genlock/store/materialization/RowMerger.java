@@ -141,6 +141,7 @@ final class RowMerger {
     }
     this.nowMicros = nowMicros;
     loadRow(source, servedRow);
+    replaceErasedRow();
     long orderMicros = getOrderMicros();
     long afterMicros =
         Math.max(
@@ -255,6 +256,9 @@ final class RowMerger {
   private boolean addSourceRow(
       ShardState state, Write write, IndexedSource source, RowBlockReader key) {
     loadRow(source, key);
+    if (write.isCopy() || write.kind == Write.Kind.RESTORE) {
+      replaceErasedRow();
+    }
     long floorMicros = source.generation().getRemovalFloorMicros(nowMicros);
     int tableId = getOwnTableId(write, source, RowExpander.getTableId(key.getTableId()));
     return switch (write.kind) {
@@ -359,12 +363,26 @@ final class RowMerger {
         && (erasure == null || !ErasureIndex.isErased(erasure, row, offset, length));
   }
 
-  /** An erased row that no sweep has reached yet counts as absent. */
+  private void replaceErasedRow() {
+    setRow(ErasureIndex.findPlaceholder(erasure, row, offset, length));
+  }
+
+  /** An erased row that no sweep has reached yet counts as what the sweep will leave of it. */
   private boolean findCurrentRow(ShardState state, int tableId, RowBlockReader key) {
-    return entry.findCurrentRow(state, tableId, keyHash, key)
-        && (erasure == null
-            || !ErasureIndex.isErased(
-                erasure, entry.currentRow, entry.currentOffset, entry.currentLength));
+    if (!entry.findCurrentRow(state, tableId, keyHash, key)) {
+      return false;
+    }
+    byte[] placeholder =
+        ErasureIndex.findPlaceholder(
+            erasure, entry.currentRow, entry.currentOffset, entry.currentLength);
+    if (placeholder != null) {
+      entry.currentRow = placeholder;
+      entry.currentOffset = 0;
+      entry.currentLength = placeholder.length;
+    }
+    return erasure == null
+        || !ErasureIndex.isErased(
+            erasure, entry.currentRow, entry.currentOffset, entry.currentLength);
   }
 
   private boolean addToTable(
@@ -414,19 +432,26 @@ final class RowMerger {
     return order >= 0;
   }
 
-  /** Compares like {@link RowOrder}, except that a placeholder or a revoked written row loses. */
+  /**
+   * Compares like {@link RowOrder}, except that a placeholder without a position or a revoked
+   * written row loses.
+   */
   private int rankAgainstCurrentRow(long asOfMicros) {
-    if (RowTrailer.isPlaceholder(row, offset)
+    if (lacksPosition(row, offset, length)
         || (isRevokedByCurrentRow() && getOrderMicros() > asOfMicros)) {
       return -1;
     }
-    if (RowTrailer.isPlaceholder(entry.currentRow, entry.currentOffset)
+    if (lacksPosition(entry.currentRow, entry.currentOffset, entry.currentLength)
         || (RowOrder.isRevoked(
                 entry.currentRow, entry.currentOffset, entry.currentLength, row, offset, length)
             && getCurrentOrderMicros() > asOfMicros)) {
       return 1;
     }
     return compareToCurrentRow(row, offset, length);
+  }
+
+  private static boolean lacksPosition(byte[] row, int offset, int length) {
+    return RowTrailer.isPlaceholder(row, offset) && !RowTrailer.isCorrection(row, offset, length);
   }
 
   private boolean isRevokedByCurrentRow() {

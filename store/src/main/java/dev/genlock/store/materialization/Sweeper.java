@@ -176,7 +176,11 @@ final class Sweeper {
       if (isRemoved(
           row.getBuffer(), row.getRowOffset(), row.getRowLength(), erasure, floorMicros)) {
         int bytesBefore = node.entry.getRowBytes();
-        node.entry.removeRow(tableId, row);
+        removeRow(
+            tableId,
+            row,
+            ErasureIndex.findPlaceholder(
+                erasure, row.getBuffer(), row.getRowOffset(), row.getRowLength()));
         if (tableId == source.getId()) {
           removeStagedRow(source, row, erasure, floorMicros);
         }
@@ -194,7 +198,24 @@ final class Sweeper {
     if (entry.findCurrentRow(shard.state(), tableId, key.computeKeyHash(), key)
         && isRemoved(
             entry.currentRow, entry.currentOffset, entry.currentLength, erasure, floorMicros)) {
-      entry.removeRow(tableId, key);
+      removeRow(
+          tableId,
+          key,
+          ErasureIndex.findPlaceholder(
+              erasure, entry.currentRow, entry.currentOffset, entry.currentLength));
+    }
+  }
+
+  private void removeRow(int tableId, RowBlockReader row, byte @Nullable [] placeholder) {
+    if (placeholder == null) {
+      node.entry.removeRow(tableId, row);
+    } else if (TableIds.isArchive(tableId)) {
+      node.entry.removeRow(tableId, row);
+      node.entry.addArchivedRow(
+          TableIds.getBaseId(tableId), row, placeholder, 0, placeholder.length);
+    } else {
+      node.entry.addSourceRow(
+          tableId, row.computeKeyHash(), row, placeholder, 0, placeholder.length);
     }
   }
 

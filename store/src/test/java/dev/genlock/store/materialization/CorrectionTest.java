@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorrectionTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -252,7 +252,6 @@ class CorrectionTest {
 
   /** All rows are written between the survey that dates the erasure and its commit. */
   @Test
-  @ExpectedToFail("erasure-forgets-revoked-future-row")
   void mergeRestoresNoRevokedRowAfterItsCorrectionWasErased() {
     shard.push(new Row(1, 1240, -1.0));
     shard.replace(900);
@@ -279,17 +278,38 @@ class CorrectionTest {
     assertThat(shard.read(1)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importedErasureLeavesACorrectedRowSuperseded(boolean isArchived) {
+    shard.push(new Row(1, 990, -1.0));
+    shard.overwrite(new Row(1, 800, 1.0));
+    if (isArchived) {
+      shard.replace(995);
+    }
+    shard.addErasure(1, 900_000_000, true);
+    shard.runUntilIdle();
+
+    assertThat(shard.push(new Row(1, 990, -1.0)).cardinality()).isOne();
+    if (isArchived) {
+      shard.rollBack(0);
+    }
+
+    assertThat(shard.projectRecord(1)).isZero();
+    shard.push(new Row(1, 991, 2.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
   @Test
-  @ExpectedToFail("erasure-import-undoes-correction")
-  void importedErasureLeavesACorrectedRowSuperseded() {
+  void laterErasureRemovesThePlaceholderOfAnErasedCorrection() {
     shard.push(new Row(1, 990, -1.0));
     shard.overwrite(new Row(1, 800, 1.0));
     shard.addErasure(1, 900_000_000, true);
     shard.runUntilIdle();
 
-    shard.push(new Row(1, 990, -1.0));
+    shard.addSurveyedErasure(1);
+    shard.runUntilIdle();
 
-    assertThat(shard.read(1)).isIn(null, 1.0);
+    assertThat(ShardFixture.listRows(shard.state)).isEmpty();
   }
 
   @Test

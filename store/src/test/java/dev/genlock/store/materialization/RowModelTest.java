@@ -31,7 +31,16 @@ class RowModelTest {
   void servedRowIsAFunctionOfTheAcknowledgedOperations() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try (ShardFixture shard = new ShardFixture()) {
-        new Run(shard, seed).runSteps();
+        new Run(shard, seed).runSteps(false);
+      }
+    }
+  }
+
+  @Test
+  void importedErasureKeepsThePositionsOfCorrections() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try (ShardFixture shard = new ShardFixture()) {
+        new Run(shard, seed).runSteps(true);
       }
     }
   }
@@ -91,7 +100,7 @@ class RowModelTest {
       }
     }
 
-    void runSteps() {
+    void runSteps(boolean importsErasures) {
       while (steps.size() < STEP_COUNT) {
         switch (random.nextInt(27)) {
           case 0, 1, 2, 3, 4 -> push(pickSeconds());
@@ -102,6 +111,9 @@ class RowModelTest {
           case 20 -> erase();
           case 21, 22, 23 -> repeatCorrection();
           default -> shard.nowSeconds += random.nextInt(12);
+        }
+        if (importsErasures && random.nextInt(8) == 0) {
+          importErasure();
         }
         Stored expected = findServedRow();
         assertThat(shard.read(KEY))
@@ -209,6 +221,28 @@ class RowModelTest {
       written = null;
       versions.forEach(version -> version.ownRow = null);
       finishCorrections();
+    }
+
+    private void importErasure() {
+      long seconds = shard.nowSeconds - random.nextInt(20);
+      steps.add("%d: import an erasure of %d".formatted(shard.nowSeconds, seconds));
+      erasedSeconds = Math.max(erasedSeconds, seconds);
+      shard.addErasure(KEY, seconds * 1_000_000, true);
+      shard.runUntilIdle();
+      written = eraseRow(written);
+      versions.forEach(version -> version.ownRow = eraseRow(version.ownRow));
+      finishCorrections();
+    }
+
+    private @Nullable Stored eraseRow(@Nullable Stored stored) {
+      if (stored == null || stored.orderSeconds <= erasedSeconds) {
+        return null;
+      }
+      long seconds = stored.row.seconds();
+      return seconds > erasedSeconds
+          ? stored
+          : new Stored(
+              new Row(KEY, seconds, null), stored.orderSeconds, stored.epoch, stored.sequence);
     }
 
     private void finishCorrections() {
