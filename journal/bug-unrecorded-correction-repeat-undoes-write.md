@@ -1,4 +1,4 @@
-# The repeat of a correction that the registry never recorded replaces later rows (open)
+# The repeat of a correction that the registry never recorded replaces later rows
 
 **Found by** an independent tester of [repeated corrections](repeated-corrections.md).
 
@@ -6,10 +6,14 @@
 
 **Cause.** `RecordCorrection` was not committed, so the first attempt wrote nothing and the repeat opened a new correction.
 
-**Change.** The errors of the CLI, Java and Python, and the docs, now state this. The behaviour is the same.
+**Fix.** The errors of the CLI, Java and Python name the key with the prefix `repeat-of:`. The client sends such a key with an expected epoch that no registry has, so it gets the key's first reply or a refusal.
+The registry's rules are unchanged, and no clock is involved.
 
-**Is a fix possible?** Not for a caller's own key: the cluster's state and the request equal those of a history without the first attempt, in which the correction must replace the row.
-For a generated key it is: the key could contain its creation time, and the registry could refuse an unknown key that is old.
-That needs a key format in three clients, and leaves a window as long as the permitted age plus the clock error. It was not attempted.
+**No fix is possible for a caller that repeats its own key without the prefix.** The cluster's state and the request then equal those of a history without the first attempt, in which the correction must replace the row.
+The tester's script does that, and passes only once it uses the key that the error names.
 
-**Test.** `FailedCorrectionTest.repeatOfAnUnrecordedCorrectionWithItsGeneratedKeyIsRefused` is expected to fail. `errorStatesThatTheRepeatOfAnUnrecordedCorrectionIsNew` checks Java's message.
+**Rejected.** A creation time in generated keys, which leaves a window as long as the permitted age plus the clock error.
+
+**Test.** `FailedCorrectionTest.repeatOfAnUnrecordedCorrectionWithItsGeneratedKeyIsRefused` and `repeatOfARecordedCorrectionWithItsGeneratedKeyIsSent`; in Python, `test_repeat_with_the_key_of_the_error_keeps_later_writes`.
+
+**Cost.** The repeat of an unrecorded attempt is refused even if nothing was written in between.

@@ -32,6 +32,8 @@ class ScriptedGateway(grpc.GenericRpcHandler):
         self.url = f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
 
     def service(self, details):
+        if details.method.endswith("/WriteKeyedRows"):
+            return None
         is_read = details.method.endswith("/GetVectors")
         return grpc.unary_unary_rpc_method_handler(
             self._read if is_read else lambda *_: self.description.SerializeToString()
@@ -214,8 +216,9 @@ def test_change_whose_stream_was_reset_has_an_unknown_outcome(status):
     assert convert_rpc_error(error, "gateway", is_change=False).code == "INTERNAL"
 
 
-@pytest.mark.xfail(strict=True, reason="old-gateway-ignores-python-key")
 def test_keyed_write_fails_if_the_gateway_ignores_the_key(gateway):
     # Like a gateway of 0.2.0, the scripted one acknowledges WriteRows without reading its metadata.
-    with genlock.connect(gateway.url) as client, pytest.raises(genlock.GenlockError, match="key"):
-        client.write_rows("source@1", {"id": [1]}, overwrite=True, idempotency_key="repair")
+    with genlock.connect(gateway.url) as client:
+        assert client.write_rows("source@1", {"id": [1]}, overwrite=True) == 1
+        with pytest.raises(genlock.GenlockError, match="upgrade the gateway"):
+            client.write_rows("source@1", {"id": [1]}, overwrite=True, idempotency_key="repair")

@@ -120,6 +120,39 @@ def test_part_that_only_the_repeat_sends_keeps_later_writes(
     assert read_values(*keys) == [2, 2]
 
 
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_repeat_with_the_key_of_the_error_keeps_later_writes(
+    client, read_values, monkeypatch, is_recorded
+):
+    # A split correction is recorded by its dry runs.
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4 if is_recorded else 100)
+    keys = [910 + is_recorded, 920 + is_recorded]
+    rows = create_rows(keys, [1, 1])
+    connection = client._client._connection
+    call = connection.call
+
+    def fail_write(method, request, *arguments, **call_options):
+        if not request.dry_run:
+            raise genlock.GenlockError("OUTCOME_UNKNOWN", "the connection was lost")
+        return call(method, request, *arguments, **call_options)
+
+    client.write_rows("parcels@1", create_rows(keys, [-1, -1]))
+    with monkeypatch.context() as patch:
+        patch.setattr(connection, "call", fail_write)
+        with pytest.raises(genlock.GenlockError) as failure:
+            client.write_rows("parcels@1", rows, overwrite=True)
+    key = failure.value.message.split("'")[-2]
+    client.write_rows("parcels@1", create_rows(keys[:1], [2], TIME + timedelta(days=1)))
+
+    if is_recorded:
+        client.write_rows("parcels@1", rows, overwrite=True, idempotency_key=key)
+    else:
+        with pytest.raises(genlock.GenlockError, match="no record of the correction"):
+            client.write_rows("parcels@1", rows, overwrite=True, idempotency_key=key)
+
+    assert read_values(*keys) == [2, 1 if is_recorded else -1]
+
+
 def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeypatch):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
 

@@ -107,9 +107,9 @@ class Client:
             revision: Required if the source generation declares one.
             overwrite: Makes it a correction, whose rows replace the stored ones whatever their
                 event times. It is recorded in the history.
-            idempotency_key: A repeated call with the same key undoes no later write, unless it is
-                a correction that the registry had not recorded. Default: random for a correction,
-                and otherwise none.
+            idempotency_key: A repeated call with the same key undoes no later write. Repeat a
+                correction with ``"repeat-of:" + key``, as its error shows. Default: random for a
+                correction, and otherwise none.
             timeout: In seconds, for each request of up to 4 MiB.
         """
         return _run_coroutine(

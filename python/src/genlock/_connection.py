@@ -37,6 +37,7 @@ _CHANNEL_OPTIONS = [
     ("grpc.http2.ping_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
+_SERVICE = messages.DESCRIPTOR.services_by_name["FeatureService"]
 _SERVICE_PATH = "/genlock.v1.FeatureService/"
 
 # The process that has started gRPC's threads. A forked child has their state, but not the threads.
@@ -102,10 +103,10 @@ class Connection:
             self._methods = {
                 method.name: self._channel.unary_unary(
                     _SERVICE_PATH + method.name,
-                    getattr(messages, f"{method.name}Request").SerializeToString,
-                    getattr(messages, f"{method.name}Response").FromString,
+                    getattr(messages, method.input_type.name).SerializeToString,
+                    getattr(messages, method.output_type.name).FromString,
                 )
-                for method in messages.DESCRIPTOR.services_by_name["FeatureService"].methods
+                for method in _SERVICE.methods
             }
 
     def _load_token(self) -> None:
@@ -251,7 +252,8 @@ class Connection:
             raise GenlockError(
                 code, f"gateway {self._url}: HTTP status {response.status} without a gRPC message"
             )
-        return getattr(messages, f"{method}Response").FromString(message)
+        response_name = _SERVICE.methods_by_name[method].output_type.name
+        return getattr(messages, response_name).FromString(message)
 
     async def close(self) -> None:
         self._read_sockets.close()

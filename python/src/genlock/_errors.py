@@ -44,6 +44,10 @@ def create_argument_error(message: str) -> GenlockError:
     return GenlockError("INVALID_ARGUMENT", message)
 
 
+def create_unimplemented_error(details: str) -> GenlockError:
+    return GenlockError("CONFLICT", f"{details}; upgrade the gateway to this client's release")
+
+
 def add_retry_advice(error: GenlockError, idempotency_key: str) -> GenlockError:
     """Names ``idempotency_key`` if ``error`` leaves the outcome of a change unknown."""
     if not error.is_retryable:
@@ -68,6 +72,8 @@ def convert_rpc_error(error: Any, url: str, *, is_change: bool) -> GenlockError:
             return GenlockError(value, error.details())
     if "status: 413" in (error.details() or ""):
         return GenlockError("LIMIT_EXCEEDED", f"gateway {url}: the request exceeds 16 MiB")
+    if error.code().name == "UNIMPLEMENTED":
+        return create_unimplemented_error(f"gateway {url}: {error.details()}")
     code = _CODES_BY_GRPC_STATUS.get(error.code().name, "INTERNAL")
     # gRPC reports most resets of a stream, such as a proxy's, as INTERNAL.
     if is_change and (code in _RETRYABLE_CODES or code == "INTERNAL"):

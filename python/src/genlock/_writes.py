@@ -19,10 +19,7 @@ from genlock._proto import feature_service_pb2 as messages
 
 _WRITE_VALUE_COUNT = 200_000
 _WRITE_BYTE_COUNT = 4 << 20
-_UNRECORDED_CORRECTION_NOTE = (
-    ". If the registry did not record this attempt, a repeat is a new correction"
-    " and also replaces rows written since"
-)
+_REPEAT_PREFIX = "repeat-of:"
 
 
 class WriteResult(int):
@@ -64,19 +61,25 @@ async def write_rows(
     template.correction_row_count = table.num_rows if overwrite else 0
     parts = list(_split_rows(table))
     key = idempotency_key or (str(uuid.uuid4()) if overwrite else None)
+    prefix = _REPEAT_PREFIX if overwrite and key and key.startswith(_REPEAT_PREFIX) else ""
+    original_key = (key or "").removeprefix(prefix)
+    repeat_key = _REPEAT_PREFIX + original_key if overwrite else key
+    # A gateway may ignore a generated key: the repeat of that correction is then refused.
+    method = "WriteKeyedRows" if idempotency_key else "WriteRows"
 
     async def send_part(part: pa.Table, first_index: int, dry_run: bool) -> Any:
         request = _create_request(template, part, dry_run)
-        part_key = hashlib.sha256(f"{first_index}:{key!r}".encode()).hexdigest() if key else None
+        part_hash = hashlib.sha256(f"{first_index}:{original_key!r}".encode()).hexdigest()
+        part_key = prefix + part_hash if key else None
         try:
             reply = await connection.call(
-                "WriteRows", request, timeout, is_change=not dry_run, idempotency_key=part_key
+                method, request, timeout, is_change=not dry_run, idempotency_key=part_key
             )
         except GenlockError as error:
             located = _locate_write_error(error, first_index, dry_run)
-            if overwrite and located.is_retryable and (not dry_run or request.record_key):
-                located = GenlockError(located.code, located.message + _UNRECORDED_CORRECTION_NOTE)
-            raise (add_retry_advice(located, key) if key and not dry_run else located) from None
+            if repeat_key and (not dry_run or request.record_key):
+                located = add_retry_advice(located, repeat_key)
+            raise located from None
         template.correction_epoch = reply.correction_epoch or template.correction_epoch
         return reply
 

@@ -12,6 +12,7 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.CreatedTimeReply;
+import dev.genlock.protocol.admin.RepeatKeys;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +145,10 @@ public final class SourceWriter {
     return overwrite(rows, AdminOptions.DEFAULT);
   }
 
-  /** With an idempotency key in {@code options}, a repeated call undoes no later write. */
+  /**
+   * With the first call's idempotency key, {@linkplain RepeatKeys#markAsRepeat marked as a repeat},
+   * a repeated call undoes no later write.
+   */
   public WriteResult overwrite(List<? extends Map<String, ?>> rows, AdminOptions options) {
     return overwritePart(rows, options, rows.size(), 0).result();
   }
@@ -170,8 +174,11 @@ public final class SourceWriter {
     String key = createsKey ? UUID.randomUUID().toString() : options.idempotencyKey();
     try {
       CreatedTimeReply first =
-          recordPart(rows, options.withIdempotencyKey(key), totalRowCount, correctionEpoch);
+          recordPart(rows, options.withIdempotencyKey(key), totalRowCount, correctionEpoch, true);
       long epoch = first.correctionEpoch();
+      if (correctionEpoch != 0) {
+        client.getCorrectionRecorder().markPartSent(source, epoch, rows.size(), options);
+      }
       WriteResult result = writeCorrection(encodeRows(rows, first.createdMicros()), epoch, key);
       if (correctionEpoch == 0 && rows.size() >= totalRowCount) {
         finishCorrection(epoch, options);
@@ -182,9 +189,8 @@ public final class SourceWriter {
           ? new GenlockException(
               e.getCode(),
               e.getMessage()
-                  + "; if the registry did not record this attempt, a repeat is a new correction and also replaces rows written since"
                   + "; repeat the correction with the idempotency key "
-                  + key,
+                  + RepeatKeys.markAsRepeat(Objects.requireNonNull(key)),
               e)
           : e;
     }
@@ -200,34 +206,52 @@ public final class SourceWriter {
       long correctionEpoch) {
     return rows.isEmpty()
         ? correctionEpoch
-        : recordPart(rows, options, totalRowCount, correctionEpoch).correctionEpoch();
+        : recordPart(rows, options, totalRowCount, correctionEpoch, false).correctionEpoch();
   }
 
   private CreatedTimeReply recordPart(
       List<? extends Map<String, ?>> rows,
       AdminOptions options,
       int totalRowCount,
-      long statedEpoch) {
+      long statedEpoch,
+      boolean sendsRows) {
     return recordPart(
-        encodeRows(rows, 0), statedEpoch == 0 ? totalRowCount : rows.size(), options, statedEpoch);
+        encodeRows(rows, 0),
+        statedEpoch == 0 ? totalRowCount : rows.size(),
+        options,
+        statedEpoch,
+        sendsRows);
   }
 
   /** Returns the created time and the epoch that all attempts of a correction's part share. */
   private CreatedTimeReply recordPart(
-      byte[] rowBlock, int rowCount, AdminOptions options, long statedEpoch) {
+      byte[] rowBlock, int rowCount, AdminOptions options, long statedEpoch, boolean sendsRows) {
+    long epoch = statedEpoch;
     if (statedEpoch != 0) {
       context.await(
           () -> client.getCorrectionRecorder().recordPart(source, statedEpoch, rowCount, options));
+    } else if (sendsRows) {
+      epoch = recordCorrection(rowCount, options);
+    } else {
+      epoch = client.getCorrectionRecorder().reserveCorrection(source, rowCount, options);
     }
-    long epoch = statedEpoch != 0 ? statedEpoch : recordCorrection(rowCount, options);
     String key = options.idempotencyKey();
     if (key == null) {
       return new CreatedTimeReply(reserveCreatedTimes(rowCount), epoch);
     }
     CreatedTimeReply first =
         recorder.recordWrite(
-            source, key, options.caller(), ClientRequest.WriteKind.OVERWRITE, epoch, rowBlock);
+            source,
+            RepeatKeys.getOriginalKey(key),
+            options.caller(),
+            ClientRequest.WriteKind.OVERWRITE,
+            epoch,
+            rowBlock);
     if (statedEpoch == 0 && first.correctionEpoch() != epoch) {
+      if (!client.getCorrectionRecorder().tracksCorrections()) {
+        // The ledger has the epoch of a reservation, under which no row of this part was sent.
+        return new CreatedTimeReply(first.createdMicros(), epoch);
+      }
       // The registry's reply cache has evicted the key, which the write ledger keeps for longer.
       finishCorrection(epoch, options);
     }
@@ -240,7 +264,7 @@ public final class SourceWriter {
     if (rowCount == 0 || options.dryRun()) {
       return new WriteResult(rowCount, 0);
     }
-    long epoch = recordPart(rowBlock, rowCount, options, 0).correctionEpoch();
+    long epoch = recordPart(rowBlock, rowCount, options, 0, true).correctionEpoch();
     WriteResult result = writeCorrection(rowBlock, epoch, options.idempotencyKey());
     finishCorrection(epoch, options);
     return result;
@@ -263,14 +287,8 @@ public final class SourceWriter {
 
   private WriteResult writeCorrection(
       byte[] rowBlock, long correctionEpoch, @Nullable String idempotencyKey) {
-    if (idempotencyKey == null) {
-      return writeCorrection(rowBlock, correctionEpoch);
-    }
-    CorrectionRecorder.Part part =
-        new CorrectionRecorder.Part(source.id(), correctionEpoch, idempotencyKey);
-    client.getCorrectionRecorder().markPartSent(part);
     WriteResult result = writeCorrection(rowBlock, correctionEpoch);
-    client.getCorrectionRecorder().markPartSaved(part);
+    client.getCorrectionRecorder().markPartSaved(source, correctionEpoch, idempotencyKey);
     return result;
   }
 

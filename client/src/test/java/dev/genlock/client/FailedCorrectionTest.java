@@ -8,26 +8,28 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailedCorrectionTest extends ClientFixture {
   private static final long CORRECTION_EPOCH = 10;
   private static final List<Map<String, Object>> ROWS =
       List.of(Map.of("restaurant_id", 7L, "event_time", Instant.EPOCH, "amount", 1.0));
 
-  /** Encoded replies to the next admin requests. Without one, the reply is an epoch. */
-  private final Queue<byte[]> adminReplies = new ArrayDeque<>();
+  /** The registry's reply cache. */
+  private final Map<String, byte[]> repliesByKey = new HashMap<>();
 
   private boolean isRegistryDown;
   private boolean isPrimaryDown;
@@ -49,9 +51,6 @@ class FailedCorrectionTest extends ClientFixture {
   @Test
   void repeatOfAFailedPartIsSentAfterTheClusterUpgrade() {
     SourceWriter writer = openWriter(ClusterVersion.RELEASE_0_3);
-    byte[] reply =
-        AdminCodec.encodeReply(new CreatedTimeReply(loop.getTrueTimeMicros(), CORRECTION_EPOCH));
-    adminReplies.addAll(List.of(reply, reply));
     failPart(writer, "failed");
 
     writePart(writer, "failed");
@@ -60,7 +59,6 @@ class FailedCorrectionTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("correction-part-repeat-at-other-gateway")
   void repeatOfAFailedPartIsRefusedByAnotherClientBeforeTheClusterUpgrade() {
     failPart(openWriter(ClusterVersion.RELEASE_0_3 - 1), "failed");
     SourceWriter otherWriter = openWriter(ClusterVersion.RELEASE_0_3 - 1);
@@ -70,38 +68,54 @@ class FailedCorrectionTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("recorded-correction-refused-before-upgrade")
   void firstPartIsSentAfterItsKeyWasRecordedBeforeTheClusterUpgrade() {
     SourceWriter writer = openWriter(ClusterVersion.RELEASE_0_3 - 1);
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("first");
-    byte[] reply = AdminCodec.encodeReply(new EpochReply(cluster.epoch + 1));
-    adminReplies.addAll(List.of(reply, reply));
     writer.recordCorrectionKey(ROWS, options, 2, 0);
     cluster.publish();
 
-    writer.overwritePart(ROWS, options, 2, 0);
+    openWriter(ClusterVersion.RELEASE_0_3 - 1).overwritePart(ROWS, options, 2, 0);
+
+    assertThat(getNode("a").savedWrites).hasSize(1);
+    assertThatThrownBy(() -> writePart(writer, "first"))
+        .hasMessageContaining("new idempotency key");
+    assertThatThrownBy(() -> writer.recordCorrectionKey(ROWS, options, 2, 0))
+        .hasMessageContaining("new idempotency key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.RELEASE_0_3 - 1, ClusterVersion.RELEASE_0_3})
+  void repeatOfAnUnrecordedCorrectionWithItsGeneratedKeyIsRefused(int clusterVersion) {
+    SourceWriter writer = openWriter(clusterVersion);
+    isRegistryDown = true;
+    AdminOptions repeat = failCorrection(writer);
+
+    assertThatThrownBy(() -> writer.overwrite(ROWS, repeat))
+        .hasMessageContaining("new idempotency key");
+    assertThat(getNode("a").savedWrites).isEmpty();
+  }
+
+  @Test
+  void repeatOfARecordedCorrectionWithItsGeneratedKeyIsSent() {
+    SourceWriter writer = openWriter(ClusterVersion.RELEASE_0_3);
+    isPrimaryDown = true;
+
+    writer.overwrite(ROWS, failCorrection(writer));
 
     assertThat(getNode("a").savedWrites).hasSize(1);
   }
 
   @Test
-  void errorStatesThatTheRepeatOfAnUnrecordedCorrectionIsNew() {
-    assertThat(failRecording(openWriter(ClusterVersion.RELEASE_0_3)))
-        .contains("a repeat is a new correction");
-  }
+  void repeatOfAnUnrecordedPartIsRefusedBeforeTheClusterUpgrade() {
+    SourceWriter writer = openWriter(ClusterVersion.RELEASE_0_3 - 1);
+    isRegistryDown = true;
+    failPart(writer, "failed");
+    isRegistryDown = false;
+    SourceWriter otherWriter = openWriter(ClusterVersion.RELEASE_0_3 - 1);
 
-  @Test
-  @ExpectedToFail("unrecorded-correction-repeat-undoes-write")
-  void repeatOfAnUnrecordedCorrectionWithItsGeneratedKeyIsRefused() {
-    SourceWriter writer = openWriter(ClusterVersion.RELEASE_0_3);
-    String message = failRecording(writer);
-    String key = message.substring(message.lastIndexOf(' ') + 1);
-    cluster.publish();
-    adminReplies.add(AdminCodec.encodeReply(new EpochReply(cluster.epoch)));
-    adminReplies.add(
-        AdminCodec.encodeReply(new CreatedTimeReply(loop.getTrueTimeMicros(), cluster.epoch)));
-
-    assertThatThrownBy(() -> writer.overwrite(ROWS, AdminOptions.DEFAULT.withIdempotencyKey(key)))
+    assertThatThrownBy(() -> writePart(writer, "failed"))
+        .hasMessageContaining("new idempotency key");
+    assertThatThrownBy(() -> writePart(otherWriter, "repeat-of:failed"))
         .hasMessageContaining("new idempotency key");
   }
 
@@ -118,24 +132,35 @@ class FailedCorrectionTest extends ClientFixture {
     if (body instanceof ClientRequest.Write && isPrimaryDown) {
       return new ClientReply.Failure(ErrorCode.UNAVAILABLE, "no quorum", cluster.epoch);
     }
-    if (!(body instanceof ClientRequest.Admin)) {
+    if (!(body instanceof ClientRequest.Admin admin)) {
       return null;
     }
     if (isRegistryDown) {
       return new ClientReply.Admin(AdminCodec.encodeFailure(ErrorCode.UNAVAILABLE, "no leader"));
     }
+    AdminEnvelope call = AdminCodec.decodeRequest(admin.request());
     return new ClientReply.Admin(
-        adminReplies.isEmpty()
-            ? AdminCodec.encodeReply(new EpochReply(CORRECTION_EPOCH))
-            : adminReplies.remove());
+        repliesByKey.computeIfAbsent(call.options().idempotencyKey(), key -> executeCall(call)));
   }
 
-  /** Returns the error message of a correction during a registry outage. */
-  private String failRecording(SourceWriter writer) {
-    isRegistryDown = true;
-    Throwable failure = catchThrowable(() -> writer.overwrite(ROWS));
+  private byte[] executeCall(AdminEnvelope call) {
+    try {
+      call.options().checkExpectedEpoch(cluster.epoch);
+    } catch (GenlockException e) {
+      return AdminCodec.encodeFailure(e.getCode(), e.getMessage());
+    }
+    return AdminCodec.encodeReply(
+        call.request() instanceof AdminRequest.RecordWrite write
+            ? new CreatedTimeReply(write.createdMicros(), write.correctionEpoch())
+            : new EpochReply(++cluster.epoch));
+  }
+
+  /** Ends the outage after a correction has failed, and returns the key that its error names. */
+  private AdminOptions failCorrection(SourceWriter writer) {
+    String message = catchThrowable(() -> writer.overwrite(ROWS)).getMessage();
     isRegistryDown = false;
-    return failure.getMessage();
+    isPrimaryDown = false;
+    return AdminOptions.DEFAULT.withIdempotencyKey(message.substring(message.lastIndexOf(' ') + 1));
   }
 
   private void failPart(SourceWriter writer, String key) {

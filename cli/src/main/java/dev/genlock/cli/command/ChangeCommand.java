@@ -45,12 +45,6 @@ public abstract class ChangeCommand extends GatewayCommand {
 
   /** Names {@code idempotencyKey} if {@code error} leaves the outcome unknown. */
   public static GenlockException addRetryAdvice(GenlockException error, String idempotencyKey) {
-    return addRetryAdvice(error, "To retry safely", idempotencyKey);
-  }
-
-  /** Like {@link #addRetryAdvice(GenlockException, String)}; {@code advice} precedes the option. */
-  public static GenlockException addRetryAdvice(
-      GenlockException error, String advice, String idempotencyKey) {
     if (ExitCodes.fromErrorCode(error.getCode()) != ExitCodes.UNAVAILABLE
         || error.getCause() instanceof ConnectException) {
       return error;
@@ -58,9 +52,7 @@ public abstract class ChangeCommand extends GatewayCommand {
     return new GenlockException(
         error.getCode(),
         error.getMessage()
-            + "\nThe change may have been applied. "
-            + advice
-            + ", add --idempotency-key "
+            + "\nThe change may have been applied. To retry safely, add --idempotency-key "
             + idempotencyKey);
   }
 

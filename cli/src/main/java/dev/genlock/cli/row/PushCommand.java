@@ -9,6 +9,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.protocol.admin.RepeatKeys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -138,12 +139,8 @@ public final class PushCommand extends GatewayCommand {
         if (dryRun || idempotencyKey == null) {
           throw error;
         }
-        throw overwrite
-            ? ChangeCommand.addRetryAdvice(
-                error,
-                "If the registry did not record this attempt, a repeat is a new correction and also replaces rows written since. To retry",
-                idempotencyKey)
-            : ChangeCommand.addRetryAdvice(error, idempotencyKey);
+        throw ChangeCommand.addRetryAdvice(
+            error, overwrite ? RepeatKeys.markAsRepeat(idempotencyKey) : idempotencyKey);
       }
       throw new GenlockException(error.getCode(), rowError.group(2), error)
           .withContext(rowLocations.get(Integer.parseInt(rowError.group(1))));

@@ -393,11 +393,13 @@ class RoleMatrixTest {
             Access.READ,
             service + "DescribeReader",
             description.setActiveManifestOnly(true).build()));
-    rows.add(
-        createGrpcRow(
-            Access.WRITE,
-            service + "WriteRows",
-            WriteRowsRequest.newBuilder().setSource("orders").setGeneration(1).build()));
+    for (String method : List.of("WriteRows", "WriteKeyedRows")) {
+      rows.add(
+          createGrpcRow(
+              Access.WRITE,
+              service + method,
+              WriteRowsRequest.newBuilder().setSource("orders").setGeneration(1).build()));
+    }
     rows.add(
         createGrpcRow(
             Access.DESCRIBE_SOURCE,

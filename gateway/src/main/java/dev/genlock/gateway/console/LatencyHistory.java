@@ -41,7 +41,8 @@ public final class LatencyHistory {
   private final MeterRegistry meters;
   private final Series reads =
       new Series(".*/(vectors|packed-vectors|get-online-features|GetVectors|GetOnlineFeatures)");
-  private final Series writes = new Series(".*/(rows|push|write-to-online-store|WriteRows)");
+  private final Series writes =
+      new Series(".*/(rows|push|write-to-online-store|WriteRows|WriteKeyedRows)");
 
   public LatencyHistory(MeterRegistry meters) {
     this.meters = meters;

@@ -121,6 +121,11 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   }
 
   @Override
+  public void writeKeyedRows(WriteRowsRequest request, StreamObserver<WriteRowsResponse> observer) {
+    writeRows(request, observer);
+  }
+
+  @Override
   public void eraseKeys(EraseKeysRequest request, StreamObserver<EraseKeysResponse> observer) {
     calls.run(observer, call -> ErasureCall.eraseKeys(client, call, request));
   }

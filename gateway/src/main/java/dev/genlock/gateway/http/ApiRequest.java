@@ -11,6 +11,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.RepeatKeys;
 import dev.genlock.protocol.security.Principal;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
@@ -156,7 +157,7 @@ public final class ApiRequest {
   }
 
   private String getCaller() {
-    String caller = findHeader(request.headers(), "Genlock-Caller");
+    String caller = findHeader(request.headers(), "Genlock-Caller", MAX_HEADER_LENGTH);
     if (caller == null) {
       return AdminOptions.DEFAULT.caller();
     }
@@ -168,15 +169,16 @@ public final class ApiRequest {
   }
 
   public static @Nullable String findIdempotencyKey(RequestHeaders headers) {
-    return findHeader(headers, "Idempotency-Key");
+    String name = "Idempotency-Key";
+    int prefixLength = RepeatKeys.isRepeat(headers.get(name)) ? RepeatKeys.PREFIX.length() : 0;
+    return findHeader(headers, name, prefixLength + MAX_HEADER_LENGTH);
   }
 
-  private static @Nullable String findHeader(RequestHeaders headers, String name) {
+  private static @Nullable String findHeader(RequestHeaders headers, String name, int maxLength) {
     String value = headers.get(name);
-    if (value != null && (value.isEmpty() || value.length() > MAX_HEADER_LENGTH)) {
+    if (value != null && (value.isEmpty() || value.length() > maxLength)) {
       throw invalidArgument(
-          "%s has %d characters; expected 1 to %d"
-              .formatted(name, value.length(), MAX_HEADER_LENGTH));
+          "%s has %d characters; expected 1 to %d".formatted(name, value.length(), maxLength));
     }
     return value;
   }

@@ -44,9 +44,7 @@ public final class CorrectionManager {
 
   private static void editCorrections(
       CatalogEditor editor, SourceGeneration written, Consumer<List<OpenCorrection>> edit) {
-    List<Integer> sourceIds = new ArrayList<>(written.projectionIds());
-    sourceIds.add(written.id());
-    for (int sourceId : sourceIds) {
+    for (int sourceId : SourceManager.getFedIds(written)) {
       SourceGeneration source = editor.image.sources.find(sourceId);
       if (source == null) {
         continue;
