@@ -7,7 +7,7 @@
 **Cause.** Only `CorrectionRecorder.recordCorrection` refused a repeat, and a request that states its epoch does not call it.
 
 **Fix.** Below version 3, a client keeps the keys of its last 1,024 parts that were sent and not saved, and refuses their repeats with `CONFLICT`.
-A repeat [at another gateway](bug-correction-part-repeat-at-other-gateway.md) is still accepted.
+A repeat [at another gateway](bug-correction-part-repeat-at-other-gateway.md) was fixed later.
 
 **Test.** `FailedCorrectionTest.repeatOfAFailedPartIsRefusedBeforeTheClusterUpgrade`.
 

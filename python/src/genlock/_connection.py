@@ -14,7 +14,13 @@ from urllib.parse import urlsplit
 import grpc
 
 from genlock import _grpc_over_http
-from genlock._errors import GenlockError, convert_rpc_error, create_argument_error, parse_http_error
+from genlock._errors import (
+    GenlockError,
+    convert_rpc_error,
+    create_argument_error,
+    create_unimplemented_error,
+    parse_http_error,
+)
 from genlock._proto import feature_service_pb2 as messages
 from genlock._read_sockets import ReadSockets
 
@@ -247,6 +253,8 @@ class Connection:
             max(timeout, 0.001),
             code,
         )
+        if response.status == http.HTTPStatus.NOT_FOUND:
+            raise create_unimplemented_error(self._url)
         message = _grpc_over_http.decode_response(response.headers, body)
         if message is None:
             raise GenlockError(

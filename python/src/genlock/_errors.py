@@ -44,8 +44,11 @@ def create_argument_error(message: str) -> GenlockError:
     return GenlockError("INVALID_ARGUMENT", message)
 
 
-def create_unimplemented_error(details: str) -> GenlockError:
-    return GenlockError("CONFLICT", f"{details}; upgrade the gateway to this client's release")
+def create_unimplemented_error(url: str) -> GenlockError:
+    return GenlockError(
+        "CONFLICT",
+        f"gateway {url} lacks the gRPC method; upgrade the gateway to this client's release",
+    )
 
 
 def add_retry_advice(error: GenlockError, idempotency_key: str) -> GenlockError:
@@ -73,7 +76,7 @@ def convert_rpc_error(error: Any, url: str, *, is_change: bool) -> GenlockError:
     if "status: 413" in (error.details() or ""):
         return GenlockError("LIMIT_EXCEEDED", f"gateway {url}: the request exceeds 16 MiB")
     if error.code().name == "UNIMPLEMENTED":
-        return create_unimplemented_error(f"gateway {url}: {error.details()}")
+        return create_unimplemented_error(url)
     code = _CODES_BY_GRPC_STATUS.get(error.code().name, "INTERNAL")
     # gRPC reports most resets of a stream, such as a proxy's, as INTERNAL.
     if is_change and (code in _RETRYABLE_CODES or code == "INTERNAL"):

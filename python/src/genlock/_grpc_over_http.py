@@ -4,11 +4,9 @@ import struct
 from email.message import Message
 from urllib.parse import unquote
 
-from genlock._errors import GenlockError, create_unimplemented_error, parse_http_error
+from genlock._errors import GenlockError, parse_http_error
 
 HEADERS = {"Content-Type": "application/grpc+proto", "TE": "trailers"}
-
-_UNIMPLEMENTED_STATUS = "12"
 
 # A compression flag and a length.
 _PREFIX = struct.Struct(">BI")
@@ -22,8 +20,6 @@ def decode_response(headers: Message, body: bytes) -> bytes | None:
     """Returns the message, or None if there is none. A refusal has its status in the headers."""
     if code := headers.get("genlock-error-code"):
         raise GenlockError(code, unquote(headers.get("grpc-message", "")))
-    if headers.get("grpc-status") == _UNIMPLEMENTED_STATUS:
-        raise create_unimplemented_error(unquote(headers.get("grpc-message", "")))
     if failure := parse_http_error(body):
         raise failure
     is_complete = len(body) >= _PREFIX.size and _PREFIX.unpack_from(body) == (

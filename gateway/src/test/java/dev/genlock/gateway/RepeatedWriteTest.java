@@ -81,6 +81,28 @@ class RepeatedWriteTest {
     assertThat(readValue("parts")).isEqualTo(1);
   }
 
+  @Test
+  void statedRepeatNeedsARecordedFirstAttempt() {
+    gateway.applyDefinitions("stated");
+    String key = "k".repeat(128);
+    write("http", "stated", true, 1, key);
+    String path = "/v1/sources/stated/generations/1/rows";
+    String body = "{'rows':[{'shop_id':7,'at':'%s','seconds':%s}],'overwrite':%s,'repeat':%<s}";
+    gateway.post(path, body.formatted(TIME.plusSeconds(1), 2.0, false)).expectSuccess();
+    String repeat = body.formatted(TIME, 1.0, true);
+
+    gateway.post(path, repeat, "Idempotency-Key", key).expectSuccess();
+    gateway.post(path, repeat, "Idempotency-Key", "repeat-of:" + key).expectSuccess();
+    assertThatThrownBy(() -> gateway.post(path, repeat, "Idempotency-Key", "lost").expectSuccess())
+        .hasMessageContaining("no record of the correction");
+    // The delayed first attempt must not succeed after its repeat was refused.
+    assertThatThrownBy(() -> write("http", "stated", true, 1, "lost"))
+        .hasMessageContaining("no record of the correction");
+
+    assertThat(readValue("stated")).isEqualTo(2);
+    assertThat(countCorrections("stated")).isOne();
+  }
+
   private static long countCorrections(String source) {
     return gateway
         .get("/v1/history")

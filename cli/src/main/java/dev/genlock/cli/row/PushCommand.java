@@ -97,6 +97,10 @@ public final class PushCommand extends GatewayCommand {
     if (overwrite) {
       body.put("overwrite", true);
     }
+    if (RepeatKeys.isRepeat(statedKey)) {
+      // A gateway of 0.2.0 refuses this field, and would take the prefixed key for a new one.
+      body.put("repeat", true);
+    }
     JsonNode reply = sendRows(generation, body);
     long rowCount = reply.path("row_count").asLong();
     long supersededRowCount = reply.path("superseded_row_count").asLong(0);

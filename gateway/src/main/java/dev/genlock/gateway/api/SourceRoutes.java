@@ -16,6 +16,7 @@ import dev.genlock.gateway.write.WriterCache;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.admin.RepeatKeys;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
 import java.util.List;
@@ -34,7 +35,8 @@ public final class SourceRoutes {
       List<Map<String, Object>> rows,
       @Nullable String revision,
       @Nullable Long token,
-      boolean overwrite) {}
+      boolean overwrite,
+      boolean repeat) {}
 
   private record OpenBody(@Nullable String revision) {}
 
@@ -99,6 +101,14 @@ public final class SourceRoutes {
     if (body.overwrite() && kind != ClientRequest.WriteKind.PUSH) {
       throw GenlockException.invalidArgument(
           "field overwrite applies only to " + SOURCE_PATH + "/rows");
+    }
+    if (body.repeat()) {
+      String key = options.idempotencyKey();
+      if (key == null || !body.overwrite()) {
+        throw GenlockException.invalidArgument(
+            "field repeat needs overwrite and an Idempotency-Key");
+      }
+      options = options.withIdempotencyKey(RepeatKeys.markAsRepeat(key));
     }
     ClientRequest.Writer identity = null;
     if (kind == ClientRequest.WriteKind.SESSION) {
