@@ -12,6 +12,3 @@ A repeat [at another gateway](bug-correction-part-repeat-at-other-gateway.md) wa
 **Test.** `FailedCorrectionTest.repeatOfAFailedPartIsRefusedBeforeTheClusterUpgrade`.
 
 **Cost.** Such a part must be sent as a new correction.
-
-**Unchanged.** Below version 3, a first part that follows its dry run with `record_key` gets `CONFLICT` unless it states the dry run's `correction_epoch`, as Python does.
-`firstPartIsSentAfterItsKeyWasRecordedBeforeTheClusterUpgrade` is expected to fail, as `recorded-correction-refused-before-upgrade`.
