@@ -307,6 +307,9 @@ final class FakeNode {
       } else if (body instanceof ClientRequest.ReleaseRoutes release) {
         release.keys().forEach(routeKeys::remove);
         return new ClientReply.Done();
+      } else if (body instanceof ClientRequest.Proxy) {
+        return new ClientReply.Failure(
+            ErrorCode.UNAVAILABLE, "the primary does not answer its peers either", cluster.epoch);
       } else if (body instanceof ClientRequest.ReportReads) {
         return new ClientReply.Done();
       } else if (body instanceof ClientRequest.ResolveSource resolve) {

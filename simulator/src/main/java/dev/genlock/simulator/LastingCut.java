@@ -85,11 +85,9 @@ final class LastingCut {
     }
   }
 
-  /** A client writes only to a shard's primary, and no node learns that it cannot reach that. */
-  private boolean isChecked(Operation.Call call) {
+  private static boolean isChecked(Operation.Call call) {
     return switch (call) {
-      case Operation.Read _, DataCall.Lookup _ -> true;
-      case Operation.Write _, DataCall.Push _ -> kind != Kind.CLIENT_PORT;
+      case Operation.Read _, DataCall.Lookup _, Operation.Write _, DataCall.Push _ -> true;
       default -> false;
     };
   }

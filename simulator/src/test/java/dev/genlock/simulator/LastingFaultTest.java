@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.simulator.machine.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -141,13 +144,48 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("unreachable-client-port-blocks-writes")
   void writesAvoidANodeWhoseClientPortIsBlocked() {
     startCluster(3);
     cluster.network.blockPort(getStore(1).getClientAddress());
     writeForSeconds(40);
 
     assertWritesSucceedWithin(20_000);
+  }
+
+  @Test
+  void scanAvoidsANodeWhoseClientPortIsBlocked() {
+    startCluster(3);
+    cluster.network.blockPort(getStore(1).getClientAddress());
+    SourceGeneration source = cluster.getImage().sources().firstEntry().getValue();
+    AtomicInteger rowCount = new AtomicInteger();
+
+    awaitResult(
+        client
+            .getBulkClient()
+            .scanAsync(
+                source.keyspaceId(),
+                source.id(),
+                block -> {
+                  for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
+                    rowCount.incrementAndGet();
+                  }
+                }));
+
+    assertThat(rowCount).hasValue(KEY_COUNT);
+  }
+
+  @Test
+  void writesPassThroughTheOnlyReachableNodeAlsoAfterItsRestart() {
+    startCluster(3);
+    cluster.network.blockPort(getStore(1).getClientAddress());
+    cluster.network.blockPort(getStore(2).getClientAddress());
+    writeForSeconds(20);
+    assertWritesSucceedWithin(200);
+
+    getStore(3).crash(false, 0);
+    writeForSeconds(20);
+
+    assertWritesSucceedWithin(200);
   }
 
   /** In a ring of 12 nodes, neither of the two is among the four that follow the other. */

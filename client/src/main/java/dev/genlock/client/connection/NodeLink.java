@@ -7,6 +7,8 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.Network;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store node as one client sees it: a {@link NodeConnection}, a {@link NodeHealth} and a {@link
@@ -46,6 +48,7 @@ public final class NodeLink {
   private final Listener listener;
   private final NodeConnection connection;
 
+  private @Nullable ProxyFallback proxyFallback;
   private String zone = "";
   private boolean live = true;
   private boolean probing;
@@ -69,6 +72,16 @@ public final class NodeLink {
     zone = node.zone();
     cost.setInOtherZone(clientZone != null && !clientZone.equals(zone));
     live = node.live();
+  }
+
+  /** {@code findRoute} returns null if no other node can pass requests on. */
+  public void enableProxyFallback(Supplier<ProxyFallback.@Nullable Route> findRoute) {
+    proxyFallback = new ProxyFallback(this, context, findRoute);
+  }
+
+  /** Returns whether the node has been silent since a request and then a probe failed. */
+  public boolean isUnreachable() {
+    return proxyFallback != null && proxyFallback.isUnreachable();
   }
 
   public void markRemoved() {
@@ -140,7 +153,7 @@ public final class NodeLink {
         Math.min(
             MAX_PROBE_INTERVAL_NANOS, Math.max(MIN_PROBE_INTERVAL_NANOS, 3 * probeIntervalNanos));
     probedAtNanos = nowNanos;
-    sendRequest(new ClientRequest.Ping(), PING_TIMEOUT_NANOS, this::handleProbeReply);
+    sendDirectRequest(new ClientRequest.Ping(), PING_TIMEOUT_NANOS, this::handleProbeReply);
     return true;
   }
 
@@ -176,6 +189,15 @@ public final class NodeLink {
    * failure and a closed connection as an UNAVAILABLE one. After the client closes it never runs.
    */
   public void sendRequest(
+      ClientRequest.Body body, long timeoutNanos, Consumer<ClientReply.Body> callback) {
+    if (proxyFallback == null) {
+      sendDirectRequest(body, timeoutNanos, callback);
+    } else {
+      proxyFallback.sendRequest(body, timeoutNanos, callback);
+    }
+  }
+
+  void sendDirectRequest(
       ClientRequest.Body body, long timeoutNanos, Consumer<ClientReply.Body> callback) {
     if (context.isClosed()) {
       return;

@@ -1,6 +1,7 @@
 package dev.genlock.client.topology;
 
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.connection.ProxyFallback;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
@@ -118,6 +119,7 @@ public final class Topology {
   private final Map<Address, NodeLink> bulkLinks = new LinkedHashMap<>();
   private final Map<String, NodeLink> liveLinksByNodeId = new HashMap<>();
   private int probeCursor;
+  private int proxyCursor;
 
   public Topology(List<Address> seeds, Function<Address, NodeLink> createLink) {
     this.seeds = new LinkedHashSet<>(seeds);
@@ -131,12 +133,42 @@ public final class Topology {
   /** Returns the link for writes and scans to the shard's primary, or null if it has none. */
   public @Nullable NodeLink findPrimaryLink(Shard shard) {
     NodeInfo primary = shard.primary;
-    if (primary == null) {
+    return primary == null ? null : getBulkLink(primary);
+  }
+
+  private NodeLink getBulkLink(NodeInfo node) {
+    NodeLink link = bulkLinks.computeIfAbsent(node.clientAddress(), this::createBulkLink);
+    link.applyNodeInfo(node);
+    return link;
+  }
+
+  private NodeLink createBulkLink(Address address) {
+    NodeLink link = createLink.apply(address);
+    link.enableProxyFallback(() -> findProxyRoute(address));
+    return link;
+  }
+
+  /** The nodes that answer take turns, because one of them may not reach {@code address} either. */
+  private ProxyFallback.@Nullable Route findProxyRoute(Address address) {
+    String destinationId = null;
+    List<NodeInfo> proxies = new ArrayList<>();
+    for (NodeInfo node : nodes.values()) {
+      if (node.live() && node.clientAddress().equals(address)) {
+        destinationId = node.id();
+      } else if (node.live() && isReachable(node.clientAddress())) {
+        proxies.add(node);
+      }
+    }
+    if (destinationId == null || proxies.isEmpty()) {
       return null;
     }
-    NodeLink link = bulkLinks.computeIfAbsent(primary.clientAddress(), createLink);
-    link.applyNodeInfo(primary);
-    return link;
+    proxyCursor = (proxyCursor + 1) % proxies.size();
+    return new ProxyFallback.Route(getBulkLink(proxies.get(proxyCursor)), destinationId);
+  }
+
+  private boolean isReachable(Address address) {
+    NodeLink bulkLink = bulkLinks.get(address);
+    return !getReadLink(address).health.isDown() && (bulkLink == null || !bulkLink.isUnreachable());
   }
 
   boolean isSeed(NodeInfo node) {

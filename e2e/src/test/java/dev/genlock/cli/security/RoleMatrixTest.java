@@ -332,8 +332,18 @@ class RoleMatrixTest {
             case PUSH, LOAD, SESSION, OVERWRITE, REPLACE -> Access.WRITE;
             case RESTORE -> Access.ADMIN;
           };
-      addRow.accept(access, new ClientRequest.Write(1, 0, 0, kind, null, false, block));
+      ClientRequest.Write write = new ClientRequest.Write(1, 0, 0, kind, null, false, block);
+      addRow.accept(access, write);
+      addRow.accept(access, ClientRequest.Proxy.wrapRequest("store-1", write));
     }
+    addRow.accept(
+        Access.WRITE,
+        ClientRequest.Proxy.wrapRequest(
+            "store-1", new ClientRequest.Scan(1, view.sourceId(), null)));
+    addRow.accept(
+        Access.ADMIN,
+        ClientRequest.Proxy.wrapRequest(
+            "store-1", new ClientRequest.ReadInputs(1, view.id(), key)));
     long routeId = Route.create("eta", manifest.id(), List.of(view.id())).id();
     rows.add(
         new Row(

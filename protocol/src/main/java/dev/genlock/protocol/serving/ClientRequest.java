@@ -17,6 +17,32 @@ public record ClientRequest(long requestId, Body body) {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Body {}
 
+  /** Marks the requests that only a shard's primary answers. They keep no state in a connection. */
+  public sealed interface PrimaryRequest {}
+
+  /**
+   * Asks a node to pass a {@link PrimaryRequest} on to the node {@code destinationId}, and to
+   * return its reply. From cluster version 3 on.
+   *
+   * @param frame the encoded request, whose id is ignored
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Proxy(String destinationId, byte[] frame) implements Body {
+    public static Proxy wrapRequest(String destinationId, Body body) {
+      return new Proxy(destinationId, ClientFrames.encodeRequest(new ClientRequest(0, body)));
+    }
+
+    public Body unwrapRequest() {
+      Body body =
+          frame.length == 0 ? null : ClientFrames.decodeRequest(frame, 0, frame.length).body();
+      if (body == null || !(body instanceof PrimaryRequest)) {
+        throw GenlockException.invalidArgument(
+            "the frame of a Proxy must hold a Write, Scan, ReadInputs or ReadStoredTimes");
+      }
+      return body;
+    }
+  }
+
   /**
    * Makes this node the client's source of updates. The reply is a whole {@link
    * ClientReply.Update}, and further updates follow with request id 0. Refused without a lease.
@@ -83,7 +109,7 @@ public record ClientRequest(long requestId, Body body) {
       @Nullable Writer writer,
       boolean sharesQueue,
       byte[] rows)
-      implements Body {
+      implements Body, PrimaryRequest {
     public Write {
       Objects.requireNonNull(rows, "rows");
     }
@@ -144,18 +170,19 @@ public record ClientRequest(long requestId, Body body) {
    *
    * @param cursor null for the first page. CONFLICT means that the scan must start again.
    */
-  public record Scan(int shardId, int tableId, @Nullable ScanCursor cursor) implements Body {}
+  public record Scan(int shardId, int tableId, @Nullable ScanCursor cursor)
+      implements Body, PrimaryRequest {}
 
   /** Asks the shard's primary for {@link ClientReply.Inputs}. It needs the admin role. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record ReadInputs(int shardId, int viewId, byte[] key) implements Body {}
+  public record ReadInputs(int shardId, int viewId, byte[] key) implements Body, PrimaryRequest {}
 
   /**
    * Asks the primary of the key's shard for {@link ClientReply.StoredTimes}. Nodes accept it from
    * cluster version 3 on.
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record ReadStoredTimes(int sourceId, byte[] key) implements Body {}
+  public record ReadStoredTimes(int sourceId, byte[] key) implements Body, PrimaryRequest {}
 
   /** Reports the reads since the last report. Answered by {@link ClientReply.Done}. */
   public record ReportReads(List<RouteReads> routes) implements Body {

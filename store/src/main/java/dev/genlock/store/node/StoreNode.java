@@ -34,6 +34,8 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
 import dev.genlock.store.replication.RoundTrip;
 import dev.genlock.store.serving.ClientService;
+import dev.genlock.store.serving.ProxiedConnection;
+import dev.genlock.store.serving.RequestProxy;
 import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -66,6 +68,7 @@ public final class StoreNode {
   private final ReplicaSet replicas;
   private final Materializer materializer;
   private final ReshardParticipant resharding;
+  private final RequestProxy proxy;
   private final ClientService clients;
   private final BackfillReportQueue backfillReports = new BackfillReportQueue();
   private final SourceComparator sourceComparator;
@@ -165,6 +168,7 @@ public final class StoreNode {
     sourceComparator = new SourceComparator(session, replicas);
     generationComparator = new GenerationComparator(host.loop, session, replicas);
     acknowledger = new EpochAcknowledger(session);
+    proxy = new RequestProxy(host.loop, session, links::send);
     clients =
         new ClientService(
             host.loop,
@@ -174,6 +178,7 @@ public final class StoreNode {
             host.tables,
             settings.batchLimits(),
             congestion.replyBudget,
+            proxy,
             host.meterRegistry);
   }
 
@@ -213,6 +218,9 @@ public final class StoreNode {
     switch (message) {
       case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
       case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
+      case PeerMessage.ProxyRequest request ->
+          ProxiedConnection.answerRequest(clients, links, sender, request.frame());
+      case PeerMessage.ProxyReply reply -> proxy.handleReply(reply);
       default -> {
         if (hasCompiledFirstImage || isReader(message.shardId())) {
           replicas.receive(sender, message);
@@ -283,6 +291,7 @@ public final class StoreNode {
     replicas.tick();
     materializer.tick();
     resharding.tick();
+    proxy.tick();
     links.silence.tick(session.getImage(), settings.nodeId());
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
       host.tables.reclaim();

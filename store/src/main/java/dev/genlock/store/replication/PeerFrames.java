@@ -21,6 +21,8 @@ import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.PeerMessage.Pong;
+import dev.genlock.store.replication.PeerMessage.ProxyReply;
+import dev.genlock.store.replication.PeerMessage.ProxyRequest;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.replication.PeerMessage.Relayed;
 import dev.genlock.store.replication.PeerMessage.Schedule;
@@ -70,6 +72,8 @@ public final class PeerFrames {
   private static final byte SNAPSHOT_NEEDED = 40;
   private static final byte SNAPSHOT_REQUEST = 41;
   private static final byte SNAPSHOT_END = 42;
+  private static final byte PROXY_REQUEST = 48;
+  private static final byte PROXY_REPLY = 49;
   private static final List<Forward.Content> FORWARD_CONTENTS =
       List.of(Forward.Content.ENTRIES, Forward.Content.NOTICE, Forward.Content.ACK);
 
@@ -193,6 +197,14 @@ public final class PeerFrames {
         putBytes(rows.rows());
       }
       case ImportAck ack -> putHeader(IMPORT_ACK, message).putLong(ack.importId());
+      case ProxyRequest request -> {
+        putHeader(PROXY_REQUEST, message);
+        putBytes(request.frame());
+      }
+      case ProxyReply reply -> {
+        putHeader(PROXY_REPLY, message).putLong(reply.incarnation());
+        putBytes(reply.frame());
+      }
       case Ping _ -> putHeader(PING, message);
       case Pong _ -> putHeader(PONG, message);
       case Forward forward -> {
@@ -303,6 +315,8 @@ public final class PeerFrames {
       case IMPORT ->
           new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
+      case PROXY_REQUEST -> new ProxyRequest(getBytes(input));
+      case PROXY_REPLY -> new ProxyReply(input.getLong(), getBytes(input));
       case PING -> new Ping();
       case PONG -> new Pong();
       case FORWARD ->

@@ -198,6 +198,14 @@ public sealed interface PeerMessage {
   /** Tells the old shard that the rows of an import are saved. */
   record ImportAck(int shardId, long importId) implements PeerMessage {}
 
+  /** A client's encoded request, which the sender has authorized. From cluster version 3 on. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ProxyRequest(byte[] frame) implements PeerMessage {}
+
+  /** The encoded reply to a {@link ProxyRequest} of the receiver's process {@code incarnation}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ProxyReply(long incarnation, byte[] frame) implements PeerMessage {}
+
   /** The end of a durable member's log. */
   record LogReply(int shardId, long term, long lastTerm, long lastIndex, String diskId)
       implements PeerMessage {}

@@ -47,6 +47,7 @@ final class AccessRules {
       case ClientRequest.ResolveSource source ->
           principal.checkDescribeSource(source.name(), source.number());
       case ClientRequest.ReadInputs _ -> principal.checkAdmin();
+      case ClientRequest.Proxy proxy -> checkRequest(principal, proxy.unwrapRequest(), image);
       case ClientRequest.ResolveView _ -> principal.checkMonitor();
       case ClientRequest.Subscribe _,
           ClientRequest.ExpectCluster _,

@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection implements FrameHandler {
   /** The limit on the cost of the requests that wait for the protocol loop or the registry. */
-  private static final long MAX_QUEUED_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+  static final long MAX_QUEUED_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
@@ -104,19 +103,26 @@ final class ClientConnection implements FrameHandler {
         AdminCodec.checkRequestLength(admin.request());
       }
       authorized =
-          request.body() instanceof ClientRequest.Admin admin
-              ? new ClientRequest(request.requestId(), AccessRules.authorizeRelay(principal, admin))
-              : request;
+          switch (request.body()) {
+            case ClientRequest.Admin admin ->
+                new ClientRequest(
+                    request.requestId(), AccessRules.authorizeRelay(principal, admin));
+            case ClientRequest.Proxy proxy ->
+                new ClientRequest(request.requestId(), proxy.unwrapRequest());
+            default -> request;
+          };
     } catch (GenlockException e) {
       sendFailure(request, e);
       return;
     }
-    long costBytes = length + estimateCostBytes(request.body());
+    String destinationId =
+        request.body() instanceof ClientRequest.Proxy proxy ? proxy.destinationId() : null;
+    long costBytes = length + estimateCostBytes(authorized.body());
     service.queuedBytes.addAndGet(costBytes);
     Runnable task =
         () ->
             service.handleRequest(
-                this, authorized, () -> service.queuedBytes.addAndGet(-costBytes));
+                this, authorized, destinationId, () -> service.queuedBytes.addAndGet(-costBytes));
     if (request.body() instanceof ClientRequest.Write) {
       service.materializer.executeBeforeRound(length, task);
     } else {
@@ -156,7 +162,7 @@ final class ClientConnection implements FrameHandler {
   }
 
   /** Counts large replies and decoded objects, which a request's length does not show. */
-  private static long estimateCostBytes(ClientRequest.Body body) {
+  static long estimateCostBytes(ClientRequest.Body body) {
     return switch (body) {
       case ClientRequest.Scan _, ClientRequest.ReadInputs _ -> 1 << 20;
       case ClientRequest.Subscribe _ -> 64 << 10;

@@ -56,6 +56,7 @@ public final class ClientService {
 
   private final TableFactory memory;
   private final BatchLimits limits;
+  private final RequestProxy proxy;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private final RouteIndex routeIndex;
   private final ReadReports readReports = new ReadReports();
@@ -72,6 +73,7 @@ public final class ClientService {
       TableFactory memory,
       BatchLimits limits,
       ReplyBudget replyBudget,
+      RequestProxy proxy,
       MeterRegistry meterRegistry) {
     this.loop = loop;
     this.session = session;
@@ -80,6 +82,7 @@ public final class ClientService {
     routeIndex = new RouteIndex(materializer::findTransform);
     this.memory = memory;
     this.limits = limits;
+    this.proxy = proxy;
     this.replyBudget = replyBudget;
     metrics = new ServingMetrics(meterRegistry);
     readRate = new RateMeter(loop.getNanoTime());
@@ -152,8 +155,16 @@ public final class ClientService {
         loop.getNanoTime());
   }
 
-  /** {@code onDone} runs once, when the request no longer waits outside a write queue. */
-  void handleRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
+  /**
+   * {@code onDone} runs once, when the request no longer waits outside a write queue or the proxy.
+   *
+   * @param destinationId the node that must answer, or null for this one
+   */
+  void handleRequest(
+      ClientConnection client,
+      ClientRequest request,
+      @Nullable String destinationId,
+      Runnable onDone) {
     if (needsRenewal(request.body())) {
       session.runAfterRenewal(
           request.body() instanceof ClientRequest.Write write
@@ -161,7 +172,7 @@ public final class ClientService {
               : Long.MAX_VALUE,
           renewed -> {
             if (renewed) {
-              answerRequest(client, request, onDone);
+              answerRequest(client, request, destinationId, onDone);
             } else {
               String message = "node " + session.getSelf().nodeId() + " cannot reach the registry";
               client.sendFailure(request, new GenlockException(ErrorCode.UNAVAILABLE, message));
@@ -169,7 +180,7 @@ public final class ClientService {
             }
           });
     } else {
-      answerRequest(client, request, onDone);
+      answerRequest(client, request, destinationId, onDone);
     }
   }
 
@@ -195,7 +206,11 @@ public final class ClientService {
     };
   }
 
-  private void answerRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
+  private void answerRequest(
+      ClientConnection client,
+      ClientRequest request,
+      @Nullable String destinationId,
+      Runnable onDone) {
     Consumer<ClientReply.Body> reply =
         body -> client.send(new ClientReply(request.requestId(), body));
     Consumer<GenlockException> fail = failure -> client.sendFailure(request, failure);
@@ -214,7 +229,12 @@ public final class ClientService {
             ErrorCode.LEASE_EXPIRED,
             "node " + session.getSelf().nodeId() + " has no lease from the registry");
       }
-      dispatchRequest(client, request.body(), reply, fail);
+      if (destinationId == null) {
+        dispatchRequest(client, request.body(), reply, fail);
+      } else {
+        checkRequest(client, request.body());
+        proxy.sendRequest(destinationId, request.body(), reply);
+      }
     } catch (GenlockException e) {
       fail.accept(e);
     }
@@ -226,17 +246,14 @@ public final class ClientService {
       Consumer<ClientReply.Body> reply,
       Consumer<GenlockException> fail) {
     ClusterImage image = session.getImage();
-    if (body instanceof ClientRequest.Write write) {
-      checkEpoch(write.epoch());
-    }
-    AccessRules.checkRequest(client.principal, body, image);
+    checkRequest(client, body);
     subscriptions.sendOutdatedTopology(client);
     switch (body) {
       case ClientRequest.Write write -> {
         metrics.writeRequests.increment();
         materializer.write(write, reply, fail);
       }
-      case ClientRequest.ExpectCluster _ ->
+      case ClientRequest.ExpectCluster _, ClientRequest.Proxy _ ->
           throw new IllegalStateException("ClientConnection handles " + body);
       case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
       case ClientRequest.Ping _, ClientRequest.RenewLease _ ->
@@ -278,6 +295,13 @@ public final class ClientService {
                 }
               });
     }
+  }
+
+  private void checkRequest(ClientConnection client, ClientRequest.Body body) {
+    if (body instanceof ClientRequest.Write write) {
+      checkEpoch(write.epoch());
+    }
+    AccessRules.checkRequest(client.principal, body, session.getImage());
   }
 
   private void checkEpoch(long minimumEpoch) {
