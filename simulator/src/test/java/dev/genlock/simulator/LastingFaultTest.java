@@ -356,7 +356,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("slow-joiner-never-joins")
   void slowJoinerJoinsWhileWritesContinue() {
     startCluster(3);
     getStore(3).getHost().stopProcess(false);
@@ -371,6 +370,28 @@ class LastingFaultTest extends SourceClusterFixture {
     }
     assertThat(cluster.getImage().rosters().values())
         .allMatch(roster -> roster.durable().size() == 3);
+  }
+
+  @Test
+  void joinerWhoseDiskHangsMidwayDelaysWritesOnlyBriefly() {
+    startCluster(3);
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    getStore(3).getDisk().slowDown(30_000_000);
+    for (int count = 0; count < 20; count++) {
+      awaitResult(writer.writeAsync(createRows(100 * count, KEY_COUNT, "x".repeat(1000))));
+    }
+    getStore(3).start();
+    runUntil(() -> cluster.getImage().isLive("store-3"));
+    runForMillis(500);
+
+    getStore(3).getDisk().slowDown(CUT_NANOS);
+
+    long startNanos = scheduler.getNowNanos();
+    for (int count = 0; count < 200; count++) {
+      awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "x".repeat(1000))));
+    }
+    assertThat(scheduler.getNowNanos() - startNanos).isLessThan(5_000_000_000L);
   }
 
   @Test

@@ -155,7 +155,8 @@ final class CommitTracker {
   void tryDecide() {
     if (phase != Phase.REPLICATING
         || log.getStoredIndex() < log.getLastIndex()
-        || hasBlockingMember()) {
+        || hasBlockingMember()
+        || joinTracker.isPacingCommit()) {
       return;
     }
     if (!isEstablished() && replica.getPromises().deferCommit(log.getLastIndex())) {
@@ -235,6 +236,7 @@ final class CommitTracker {
     long index = log.getLastIndex() + 1;
     LogEntry entry = LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content);
     phase = Phase.REPLICATING;
+    joinTracker.recordEntry(entry.getBytes().length);
     log.append(entry);
     replica.handleLogChange();
     witnesses = newWitnesses;

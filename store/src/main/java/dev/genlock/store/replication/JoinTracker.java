@@ -13,9 +13,9 @@ import java.util.TreeSet;
 /**
  * Tracks a primary's joiners: the live peers that should be readers and are not.
  *
- * <p>A joiner first catches up without delaying commits. Once it is near the end of the log,
- * commits wait for it, and it is ready to be proposed when it holds every entry from before that
- * wait.
+ * <p>A joiner first catches up, and delays commits only as {@link CatchUpPacer} says. Once it is
+ * near the end of the log, commits wait for it, and it is ready to be proposed when it holds every
+ * entry from before that wait.
  */
 final class JoinTracker {
   private static final int TIMEOUT_TICKS = 10;
@@ -63,12 +63,31 @@ final class JoinTracker {
     }
   }
 
+  /** Counts a new entry against the joiners that are catching up. */
+  void recordEntry(int byteCount) {
+    if (remainingBackoffTicks == 0) {
+      joinerIds.forEach(nodeId -> streams.get(nodeId).pacer.recordEntry(byteCount));
+    }
+  }
+
+  boolean isPacingCommit() {
+    for (String nodeId : joinerIds) {
+      if (streams.get(nodeId).pacer.isDelayingCommit()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Stops waiting for the joiners that have stalled a commit, and returns whether any had. */
   boolean releaseStalledJoiners(int stalledTicks) {
-    boolean hasReleased =
-        stalledTicks > 0
-            && stalledTicks % TIMEOUT_TICKS == 0
-            && awaitedJoiners.keySet().removeIf(streams::isBehind);
+    if (stalledTicks == 0 || stalledTicks % TIMEOUT_TICKS != 0) {
+      return false;
+    }
+    boolean hasReleased = awaitedJoiners.keySet().removeIf(streams::isBehind);
+    for (PeerStream stream : streams.getAll()) {
+      hasReleased |= stream.pacer.suspendPacing();
+    }
     if (hasReleased) {
       remainingBackoffTicks = BACKOFF_TICKS;
     }

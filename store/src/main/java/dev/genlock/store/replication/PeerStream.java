@@ -13,6 +13,7 @@ import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ final class PeerStream {
 
   private static final int MAX_RESEND_BACKOFF_TICKS = 20;
 
+  final CatchUpPacer pacer = new CatchUpPacer();
+
   private final Roster.Reader peer;
   private final long term;
   private final ShardState state;
@@ -44,6 +47,7 @@ final class PeerStream {
   private final Supplier<List<PeerMessage>> entryNotices;
   private final ReplicaContext context;
   private final Runnable onReachedTail;
+  private final Runnable onCommitReleased;
 
   private long replicaId;
   private long rosterVersion;
@@ -83,6 +87,7 @@ final class PeerStream {
   /**
    * @param entryNotices gives the messages that follow each message with entries
    * @param onReachedTail runs when a message carries everything that has been committed
+   * @param onCommitReleased runs when {@link #pacer} ends a delay without an acknowledgement
    */
   PeerStream(
       Roster.Reader peer,
@@ -91,7 +96,8 @@ final class PeerStream {
       ShardLog log,
       Supplier<List<PeerMessage>> entryNotices,
       ReplicaContext context,
-      Runnable onReachedTail) {
+      Runnable onReachedTail,
+      Runnable onCommitReleased) {
     this.peer = peer;
     this.term = term;
     this.state = state;
@@ -99,6 +105,7 @@ final class PeerStream {
     this.entryNotices = entryNotices;
     this.context = context;
     this.onReachedTail = onReachedTail;
+    this.onCommitReleased = onCommitReleased;
     sentIndex = log.getCommitIndex();
     sentTerm = log.getCommitTerm();
   }
@@ -188,6 +195,11 @@ final class PeerStream {
     rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
     if (ack.accepted()) {
       hasMatched = true;
+      if (ack.index() >= log.getCommitIndex()) {
+        pacer.suspendPacing();
+      } else if (ack.index() > matchIndex && kind == ReplicaKind.VOTER) {
+        pacer.recordAck();
+      }
       matchIndex = Math.max(matchIndex, ack.index());
       if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
         endSnapshot();
@@ -215,6 +227,7 @@ final class PeerStream {
     }
     silentTicks = 0;
     if (!current.isWaitingForDisk) {
+      pacer.recordAck();
       sendNextChunk(current);
     }
   }
@@ -248,15 +261,24 @@ final class PeerStream {
       return;
     }
     current.isQueued = true;
-    context.links.copyBudget.submit(
+    submitCopy(
         () -> {
           current.isQueued = false;
           if (snapshot != current) {
             return 0;
           }
           context.links.send(peer.nodeId(), current.chunk);
+          pacer.recordMessage(current.chunk.data().length);
           return current.chunk.data().length;
         });
+  }
+
+  /** Slower commits would not speed up a message that waits for the budget. */
+  private void submitCopy(IntSupplier sender) {
+    context.links.copyBudget.submit(sender);
+    if (context.links.copyBudget.hasWaitingMessages() && pacer.suspendPacing() && !closed) {
+      onCommitReleased.run();
+    }
   }
 
   void tick() {
@@ -339,8 +361,7 @@ final class PeerStream {
             // Commits may be waiting for these entries.
             sendReadEntries(index, lastIndex, encodedEntries);
           } else {
-            context.links.copyBudget.submit(
-                () -> sendReadEntries(index, lastIndex, encodedEntries));
+            submitCopy(() -> sendReadEntries(index, lastIndex, encodedEntries));
           }
         });
   }
@@ -362,7 +383,9 @@ final class PeerStream {
       hasReachedTail = true;
       onReachedTail.run();
     }
-    return encodedEntries.stream().mapToInt(entry -> entry.length).sum();
+    int byteCount = encodedEntries.stream().mapToInt(entry -> entry.length).sum();
+    pacer.recordMessage(byteCount);
+    return byteCount;
   }
 
   private void sendEntries(long previousIndex, long previousTerm, List<LogEntry> entries) {

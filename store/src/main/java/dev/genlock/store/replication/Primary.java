@@ -149,7 +149,8 @@ public final class Primary implements ReplicaRole {
         replica.getLog(),
         commitTracker::listEntryNotices,
         context,
-        () -> joinTracker.awaitJoiner(peer.nodeId()));
+        () -> joinTracker.awaitJoiner(peer.nodeId()),
+        this::handleProgress);
   }
 
   /** Returns the current process of each node that must or should hold the log. */
