@@ -2,6 +2,7 @@ package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
@@ -395,7 +396,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("slow-link-not-detected")
   void writesRecoverFromOneSlowLink() {
     startCluster(3);
     cluster.network.slowDown(getStore(1).getHost(), getStore(2).getHost(), CUT_NANOS, 300_000_000);
@@ -403,6 +403,27 @@ class LastingFaultTest extends SourceClusterFixture {
     writeForSeconds(30);
 
     assertWritesSucceedWithin(200);
+  }
+
+  @Test
+  void endOfASlowLinkIsNamedAndStaysExcludedUntilTheLinkRecovers() {
+    startCluster(3);
+    cluster.network.slowDown(
+        getStore(1).getHost(), getStore(2).getHost(), 50_000_000_000L, 300_000_000);
+    writeForSeconds(10);
+    for (int second = 0; second < 38; second++) {
+      assertThat(cluster.getImage().nodes().values())
+          .map(NodeInfo::live)
+          .containsExactly(true, false, true);
+      writeForSeconds(1);
+    }
+    assertThat(callAdmin(new AdminRequest.GetNodes()).storeNodes().get(1).problem())
+        .contains("slow link", "store-1");
+
+    writeForSeconds(8);
+
+    assertThat(cluster.getImage().rosters().values())
+        .allMatch(roster -> roster.durable().size() == 3);
   }
 
   private void assertFullyReplicatedWithout(String nodeId) {

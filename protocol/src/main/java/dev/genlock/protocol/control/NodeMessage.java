@@ -89,8 +89,19 @@ public sealed interface NodeMessage {
   /**
    * The node works, but slowly enough to delay commits. It is repeated with every heartbeat while
    * that holds, also while the node is marked failed, and has no reply.
+   *
+   * @param peerId the other end of a {@link SlowCause#LINK}
    */
-  record SlowNode(String nodeId, SlowCause cause, long delayMicros) implements NodeMessage {}
+  record SlowNode(
+      String nodeId,
+      SlowCause cause,
+      long delayMicros,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String peerId)
+      implements NodeMessage {
+    public SlowNode(String nodeId, SlowCause cause, long delayMicros) {
+      this(nodeId, cause, delayMicros, null);
+    }
+  }
 
   /** What is slow, with the meaning of {@code delayMicros}. */
   enum SlowCause {
@@ -99,7 +110,9 @@ public sealed interface NodeMessage {
     /** The time from appending an entry until it is synced. */
     DISK,
     /** The time for which tasks wait for the protocol loop. */
-    PROCESSOR
+    PROCESSOR,
+    /** The round trip to one peer. From cluster version 3 on. */
+    LINK
   }
 
   /**

@@ -19,9 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Excludes the nodes that report a slow network or disk, because every commit waits for the slowest
- * member. An excluded node is marked failed, so it gives up its caches, primaries and its place in
- * {@code durable} in one epoch. It acknowledges that epoch, so nothing waits for its lease.
+ * Excludes the nodes that report a slow network, link or disk, because every commit waits for the
+ * slowest member. An excluded node is marked failed, so it gives up its caches, primaries and its
+ * place in {@code durable} in one epoch. It acknowledges that epoch, so nothing waits for its
+ * lease.
  *
  * <p>Only outliers are excluded: at most a twentieth of the nodes, which must be far slower than
  * the rest. A slow node is better than none, so one that a shard needs is kept, or readmitted. See
@@ -47,6 +48,7 @@ final class SlowNodeTracker {
       return switch (message.cause()) {
         case NETWORK -> "slow network: round trips to its peers take %d ms".formatted(millis);
         case PROCESSOR -> "slow processor: replication waits %d ms for it".formatted(millis);
+        case LINK -> "slow link: round trips to %s take %d ms".formatted(message.peerId(), millis);
         case DISK -> "slow disk: syncs take %d ms".formatted(millis);
       };
     }
@@ -55,12 +57,21 @@ final class SlowNodeTracker {
   /** Includes the reports that ended recently, since a shared cause slows nodes in turn. */
   private final Map<Key, Report> reports = new LinkedHashMap<>();
 
+  /** Each node's last report of a link, which counts only if the other end agrees. */
+  private final Map<String, Report> linkReportsByNodeId = new HashMap<>();
+
   /** When each reporting node was last seen joining a shard, whose catch-up slows it. */
   private final Map<String, Long> joiningNanosByNodeId = new HashMap<>();
 
   private final Exclusions exclusions = new Exclusions(FailureTimeouts.SLOWNESS_BACKOFF);
 
   void recordReport(SlowNode message, long nowNanos) {
+    if (message.peerId() != null) {
+      linkReportsByNodeId.put(message.nodeId(), new Report(message, nowNanos, nowNanos));
+      if (!isBlamedForLink(message.nodeId(), message.peerId(), nowNanos)) {
+        return;
+      }
+    }
     reports.merge(
         new Key(message.nodeId(), message.cause()),
         new Report(message, nowNanos, nowNanos),
@@ -68,6 +79,15 @@ final class SlowNodeTracker {
             earlier.isCurrent(nowNanos)
                 ? new Report(message, earlier.firstNanos, nowNanos)
                 : report);
+  }
+
+  /** Excluding either end resolves a slow link, and every leader chooses the same one. */
+  private boolean isBlamedForLink(String nodeId, String peerId, long nowNanos) {
+    Report peerReport = linkReportsByNodeId.get(peerId);
+    return nodeId.compareTo(peerId) > 0
+        && peerReport != null
+        && peerReport.isCurrent(nowNanos)
+        && nodeId.equals(peerReport.message.peerId());
   }
 
   /** Forgets what concerned the previous process of a node. */
@@ -101,11 +121,17 @@ final class SlowNodeTracker {
     reports
         .values()
         .removeIf(report -> nowNanos - report.lastNanos > FailureTimeouts.DELAY_HISTORY_NANOS);
+    // No commit uses the link to a failed node.
+    reports
+        .values()
+        .removeIf(
+            report -> report.message.peerId() != null && !image.isLive(report.message.peerId()));
+    linkReportsByNodeId.values().removeIf(report -> !report.isCurrent(nowNanos));
     if (exclusions.countRecent(nowNanos) == 0 && reports.isEmpty()) {
       return new TreeSet<>();
     }
     int limit = Math.max(1, image.nodes().size() / NODES_PER_EXCLUSION);
-    Map<String, Report> outliers = findOutliers(limit, nowNanos);
+    Map<String, Report> outliers = findOutliers(limit, image.nodes().size(), nowNanos);
     joiningNanosByNodeId.keySet().retainAll(outliers.keySet());
     outliers.keySet().stream()
         .filter(id -> isJoining(id, image))
@@ -150,22 +176,22 @@ final class SlowNodeTracker {
    * Returns the current reports that are far above all but the {@code limit} slowest, slowest
    * first.
    */
-  private Map<String, Report> findOutliers(int limit, long nowNanos) {
+  private Map<String, Report> findOutliers(int limit, int nodeCount, long nowNanos) {
     List<Report> slowestFirst =
         reports.values().stream()
             .sorted(Comparator.comparingLong(report -> -report.message.delayMicros()))
             .toList();
     Map<SlowCause, Long> thresholds = new HashMap<>();
     for (SlowCause cause : SlowCause.values()) {
-      long baselineMicros =
+      long[] delayMicros =
           slowestFirst.stream()
               .filter(report -> report.message.cause() == cause)
-              .skip(limit)
               .mapToLong(report -> report.message.delayMicros())
-              .findFirst()
-              .orElse(0);
+              .toArray();
+      long baselineMicros = delayMicros.length > limit ? delayMicros[limit] : 0;
       // The load of an excluded node would only saturate another link or processor.
-      boolean isCongested = cause != SlowCause.DISK && baselineMicros > 0;
+      boolean isCongested =
+          cause != SlowCause.DISK && delayMicros.length > Math.max(limit, nodeCount / 3);
       thresholds.put(
           cause,
           isCongested

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Six store nodes in two replica sets, on virtual time. */
 class SlowNodeTest {
@@ -101,6 +103,24 @@ class SlowNodeTest {
     setDelay("n4", SlowCause.PROCESSOR, 265);
 
     assertThat(collectExcludedIds(10_000)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NETWORK", "PROCESSOR"})
+  void mildlySlowNodeDoesNotProtectAMuchSlowerOne(SlowCause cause) {
+    setDelay("n0", cause, 110);
+    setDelay("n4", cause, 800);
+
+    assertThat(collectExcludedIds(10_000)).containsExactly("n4");
+  }
+
+  @Test
+  void slowLinkCountsOnlyIfBothEndsReportIt() {
+    reports.put("n4", new NodeMessage.SlowNode("n4", SlowCause.LINK, 300_000, "n0"));
+    assertThat(collectExcludedIds(10_000)).isEmpty();
+
+    reports.put("n0", new NodeMessage.SlowNode("n0", SlowCause.LINK, 300_000, "n4"));
+    assertThat(collectExcludedIds(10_000)).containsExactly("n4");
   }
 
   @Test

@@ -23,11 +23,11 @@ final class SlownessDetector {
   static final long NO_SAMPLE = Long.MAX_VALUE;
 
   /** Below TCP's shortest retransmission timeout, and above the usual pauses of a busy machine. */
-  private static final long LATE_ROUND_TRIP_NANOS = 100_000_000;
+  static final long LATE_ROUND_TRIP_NANOS = 100_000_000;
 
   private static final long SLOW_SYNC_NANOS = 50_000_000;
   private static final long LATE_LOOP_NANOS = 50_000_000;
-  private static final int HISTORY_INTERVAL_COUNT = 12;
+  static final int HISTORY_INTERVAL_COUNT = 12;
 
   /** Outlasts the compilation of code that a new kind of load runs. */
   private static final int MIN_BUSY_INTERVAL_COUNT = 40;

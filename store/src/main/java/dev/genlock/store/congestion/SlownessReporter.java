@@ -1,5 +1,6 @@
 package dev.genlock.store.congestion;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.SlowCause;
 import dev.genlock.protocol.transport.EventLoop;
@@ -9,8 +10,12 @@ import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Tells the registry while {@link SlownessDetector} finds this node slow. */
+/**
+ * Tells the registry while {@link SlownessDetector} finds this node slow, or {@link
+ * SlowLinkDetector} one of its links.
+ */
 public final class SlownessReporter {
   /** Enough round trips that a loss of a tenth of the packets shows on most of these links. */
   private static final int PROBED_PEER_COUNT = 5;
@@ -23,7 +28,9 @@ public final class SlownessReporter {
   private final ReplicaSet replicas;
   private final PeerLinks links;
   private final SlownessDetector detector = new SlownessDetector();
+  private final SlowLinkDetector linkDetector = new SlowLinkDetector();
   private Map<SlowCause, Long> delayNanosByCause = Map.of();
+  private SlowLinkDetector.@Nullable SlowLink slowLink;
   private long tickCount;
   private long lastTickNanos;
   private long loopDelayNanos;
@@ -39,6 +46,7 @@ public final class SlownessReporter {
 
   public void recordRoundTrip(String nodeId, long roundTripNanos) {
     detector.recordRoundTrip(nodeId, roundTripNanos);
+    linkDetector.recordRoundTrip(nodeId, roundTripNanos);
   }
 
   /** Must be called every {@link ReplicaContext#TICK_NANOS}. */
@@ -53,11 +61,24 @@ public final class SlownessReporter {
       loopDelayNanos = 0;
       delayNanosByCause.forEach(
           (cause, nanos) -> session.send(new NodeMessage.SlowNode(selfId, cause, nanos / 1000)));
+      reportSlowLink(selfId);
     }
     // An excluded node has no other traffic that would show whether it has recovered.
-    if (tickCount % TICKS_PER_PROBE == 0 && delayNanosByCause.containsKey(SlowCause.NETWORK)) {
+    if (tickCount % TICKS_PER_PROBE == 0
+        && (slowLink != null || delayNanosByCause.containsKey(SlowCause.NETWORK))) {
       PeerLinks.listFollowingPeers(session.getImage(), selfId, PROBED_PEER_COUNT)
           .forEach(nodeId -> links.send(nodeId, new Ping()));
+    }
+  }
+
+  private void reportSlowLink(String selfId) {
+    SlowLinkDetector.SlowLink link = linkDetector.endInterval();
+    slowLink = session.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3) ? link : null;
+    if (slowLink != null) {
+      session.send(
+          new NodeMessage.SlowNode(
+              selfId, SlowCause.LINK, slowLink.roundTripNanos() / 1000, slowLink.peerId()));
+      links.send(slowLink.peerId(), new Ping());
     }
   }
 }
