@@ -93,8 +93,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   static NettyConnection createOutbound(
-      NettyEventLoop loop, String peer, VersionRange wireVersions, FrameHandler handler) {
-    return new NettyConnection(loop, peer, wireVersions, handler, null);
+      NettyEventLoop loop,
+      String peer,
+      VersionRange wireVersions,
+      @Nullable PortBudget budget,
+      FrameHandler handler) {
+    NettyConnection connection = new NettyConnection(loop, peer, wireVersions, handler, null);
+    connection.budget = budget != null && budget.tryAddConnection() ? budget : null;
+    return connection;
   }
 
   static NettyConnection createAccepted(
@@ -458,6 +464,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     incompleteInput = NO_BYTES;
     updateBudget(0);
+    if (budget != null && createHandler == null) {
+      budget.removeConnection();
+    }
     if (handler != null) {
       handler.onClosed();
     }

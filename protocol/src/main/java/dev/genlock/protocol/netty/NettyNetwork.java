@@ -61,8 +61,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
       (thread, error) -> LOG.error("uncaught exception on {}", thread.getName(), error);
 
   private final VersionRange wireVersions;
+  private final long heapBytes;
   private final @Nullable NodeCredentials nodeCredentials;
   private final @Nullable ClientCredentials outboundCredentials;
+
+  /** Null in a client, which has no port for nodes and bounds its requests itself. */
+  private volatile @Nullable PortBudget outboundBudget;
 
   public NettyNetwork() {
     this(null);
@@ -74,6 +78,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   NettyNetwork(@Nullable NodeCredentials credentials, VersionRange wireVersions) {
+    this(credentials, wireVersions, Runtime.getRuntime().maxMemory());
+  }
+
+  NettyNetwork(@Nullable NodeCredentials credentials, VersionRange wireVersions, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.wireVersions = wireVersions;
     nodeCredentials = credentials;
     outboundCredentials = credentials == null ? null : credentials.createClientCredentials();
@@ -130,7 +139,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       @Nullable ClientCredentials credentials) {
     NettyConnection connection =
         NettyConnection.createOutbound(
-            (NettyEventLoop) loop, address.toString(), wireVersions, handler);
+            (NettyEventLoop) loop, address.toString(), wireVersions, outboundBudget, handler);
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
       openChannel(connection, new InetSocketAddress(address.host(), address.port()), credentials);
     } else {
@@ -213,23 +222,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public Listener listen(
       Address address, List<EventLoop> loops, Function<Connection, FrameHandler> createHandler) {
-    return bindPort(
-        address,
-        true,
-        PortBudget.createForNodes(Runtime.getRuntime().maxMemory()),
-        loops,
-        createHandler);
+    if (outboundBudget == null) {
+      outboundBudget = PortBudget.createForOutbound(heapBytes);
+    }
+    return bindPort(address, true, PortBudget.createForNodes(heapBytes), loops, createHandler);
   }
 
   /** As {@link #listen}, but also accepts tokens, and bounds the memory of the connections. */
   public Listener listenForClients(
       Address address, List<EventLoop> loops, Function<Connection, FrameHandler> createHandler) {
-    return bindPort(
-        address,
-        false,
-        PortBudget.createForClients(Runtime.getRuntime().maxMemory()),
-        loops,
-        createHandler);
+    return bindPort(address, false, PortBudget.createForClients(heapBytes), loops, createHandler);
   }
 
   /** As {@link #listen}, on a free loopback port until this network closes. Returns its address. */

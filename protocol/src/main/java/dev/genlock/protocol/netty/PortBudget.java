@@ -14,22 +14,36 @@ final class PortBudget {
 
   private final int maxConnectionCount;
   private final long maxBytes;
+  private final boolean exemptsOwnUse;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicLong usedBytes = new AtomicLong();
 
-  PortBudget(int maxConnectionCount, long maxBytes) {
+  PortBudget(int maxConnectionCount, long maxBytes, boolean exemptsOwnUse) {
+    this.exemptsOwnUse = exemptsOwnUse;
     this.maxConnectionCount = maxConnectionCount;
     this.maxBytes = maxBytes;
   }
 
   static PortBudget createForClients(long heapBytes) {
     return new PortBudget(
-        (int) Math.min(MAX_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION), heapBytes / 8);
+        (int) Math.min(MAX_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION),
+        heapBytes / 8,
+        /* exemptsOwnUse= */ false);
   }
 
-  /** Nodes bound what they send to each other, so only the number of connections is limited. */
+  /**
+   * A node repeats a large frame until it passes, so a connection may grow while the other ones are
+   * within the limit.
+   */
   static PortBudget createForNodes(long heapBytes) {
-    return new PortBudget(createForClients(heapBytes).maxConnectionCount, Long.MAX_VALUE);
+    return new PortBudget(
+        createForClients(heapBytes).maxConnectionCount, heapBytes / 4, /* exemptsOwnUse= */ true);
+  }
+
+  /** Returns the budget of all connections that a node opens. */
+  static PortBudget createForOutbound(long heapBytes) {
+    return new PortBudget(
+        Integer.MAX_VALUE, createForNodes(heapBytes).maxBytes, /* exemptsOwnUse= */ true);
   }
 
   boolean tryAddConnection() {
@@ -46,7 +60,7 @@ final class PortBudget {
 
   /** Records a connection's new use, and returns false if that connection must close. */
   boolean updateUse(long previousBytes, long bytes) {
-    return usedBytes.addAndGet(bytes - previousBytes) <= maxBytes
+    return usedBytes.addAndGet(bytes - previousBytes) - (exemptsOwnUse ? bytes : 0) <= maxBytes
         || bytes <= previousBytes
         || bytes <= maxBytes / Math.max(1, connectionCount.get());
   }

@@ -32,6 +32,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -230,7 +232,7 @@ class NettyNetworkTest {
   @Test
   void acceptsTheWholeBacklogInOnePass() throws Exception {
     int connectionCount = 100;
-    PortBudget budget = new PortBudget(connectionCount, Long.MAX_VALUE);
+    PortBudget budget = new PortBudget(connectionCount, Long.MAX_VALUE, /* exemptsOwnUse= */ false);
     network.bindPort(address, false, budget, List.of(serverLoop), unused -> new Recorder());
     CompletableFuture<Void> blocked = new CompletableFuture<>();
     CompletableFuture<Void> connected = new CompletableFuture<>();
@@ -297,6 +299,29 @@ class NettyNetworkTest {
               Collections.nCopies(200, new byte[1 << 20]));
       client.closed.await();
       assertThat(connection.getCloseReason()).contains("has not consumed");
+    }
+  }
+
+  @Test
+  void outboundConnectionsOfANodeShareABudget() throws Exception {
+    try (NettyNetwork node = new NettyNetwork(null, Connection.WIRE_VERSIONS, 16 << 20);
+        ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      EventLoop loop = node.createLoop("node");
+      node.listenOnLoopback(loop, accepted -> new Recorder());
+      Supplier<Boolean> sendToNewPeer =
+          () -> {
+            Connection connection =
+                node.connect(new Address("127.0.0.1", server.getLocalPort()), loop, client);
+            connection.send(new byte[2 << 20]);
+            return connection.getCloseReason() == null;
+          };
+
+      List<Boolean> isAccepted =
+          CompletableFuture.supplyAsync(
+                  () -> Stream.generate(sendToNewPeer).limit(5).toList(), loop::execute)
+              .join();
+
+      assertThat(isAccepted).containsExactly(true, true, true, false, false);
     }
   }
 

@@ -3,11 +3,9 @@ package dev.genlock.protocol.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PortBudgetTest {
   @Test
-  @ExpectedToFail("peer-buffers-have-no-total")
   void buffersOfAllPeersFitIntoTheHeap() {
     long heapBytes = 1L << 30;
     PortBudget budget = PortBudget.createForNodes(heapBytes);
@@ -20,5 +18,16 @@ class PortBudgetTest {
     }
 
     assertThat(acceptedBytes).isLessThan(heapBytes);
+  }
+
+  @Test
+  void largestFrameOfOnePeerPassesWithTheSmallestHeap() {
+    PortBudget budget = PortBudget.createForNodes(128 << 20);
+    assertThat(budget.tryAddConnection()).isTrue();
+    assertThat(budget.updateUse(0, 1 << 20)).isTrue();
+    assertThat(budget.tryAddConnection()).isTrue();
+
+    assertThat(budget.updateUse(0, NettyConnection.MAX_UNSENT_BYTES)).isTrue();
+    assertThat(budget.updateUse(1 << 20, 2 << 20)).isTrue();
   }
 }
