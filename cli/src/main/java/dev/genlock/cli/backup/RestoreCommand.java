@@ -44,7 +44,6 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Half of the client's write buffer, above which it refuses writes. */
   private static final long MAX_UNSAVED_BYTES = 32 << 20;
 
-  private static final Duration BACKFILL_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private record UnsavedBlock(CompletableFuture<Void> saved, int byteCount) {}
@@ -195,7 +194,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void finishRestore(GenlockClient client, String backupId, RestoreRetentions retentions)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + BACKFILL_TIMEOUT.toNanos();
+    BackfillTimeout timeout = new BackfillTimeout(System.nanoTime());
     while (true) {
       retentions.checkExpiry(client.getClusterTimeMicros());
       try {
@@ -203,7 +202,9 @@ public final class RestoreCommand implements Callable<Integer> {
         return;
       } catch (GenlockException e) {
         if (e.getCode() != ErrorCode.GENERATION_NOT_READY
-            || System.nanoTime() - deadlineNanos >= 0) {
+            || timeout.hasExpired(
+                client.callAdmin(new AdminRequest.GetNodes()).shards().unavailableCount(),
+                System.nanoTime())) {
           throw e;
         }
       }
