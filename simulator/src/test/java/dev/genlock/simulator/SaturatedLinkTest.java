@@ -180,7 +180,6 @@ class SaturatedLinkTest {
   }
 
   @Test
-  @ExpectedToFail("paced-copy-is-slow")
   void catchUpWithALargeLoadEndsWithinAMinute() {
     checkCopy(Copy.CATCH_UP, 60, this::writeLargeLoad);
   }
@@ -189,6 +188,11 @@ class SaturatedLinkTest {
   @ExpectedToFail("paced-copy-is-slow")
   void reshardOfALargeLoadEndsWithinAMinute() {
     checkCopy(Copy.RESHARD, 60, this::writeLargeLoad);
+  }
+
+  @Test
+  void reshardOfALargeLoadIsNotStarvedByItsRetransmissions() {
+    checkCopy(Copy.RESHARD, 100, this::writeLargeLoad);
   }
 
   private void writeLargeLoad() {

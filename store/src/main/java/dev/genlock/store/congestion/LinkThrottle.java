@@ -96,13 +96,17 @@ final class LinkThrottle {
   static EntryLimit computeEntryLimit(EntryLimit limit, Sample sample) {
     EntryLimit next =
         adjustLimit(
-            limit, sample, sample.hasFilledEntry || limit.fraction < INITIAL_ENTRY_FRACTION);
+            limit,
+            sample,
+            THRESHOLD_NANOS,
+            sample.hasFilledEntry || limit.fraction < INITIAL_ENTRY_FRACTION);
     return new EntryLimit(Math.clamp(next.fraction, MIN_ENTRY_FRACTION, 1), next.reductionNanos);
   }
 
   /**
    * Each copy starts slowly. Copies may take half of the replication, so that they catch up with
-   * any load.
+   * any load. They aim at half the delay of entries, at which their node would report itself as
+   * slow.
    */
   static EntryLimit computeCopyLimit(
       EntryLimit limit, Sample sample, boolean wasFilled, long idleNanos) {
@@ -110,7 +114,7 @@ final class LinkThrottle {
     EntryLimit next =
         sample.delays.unansweredNanos() > THRESHOLD_NANOS
             ? new EntryLimit(MIN_REDUCTION_FACTOR * limit.fraction, sample.nowNanos)
-            : adjustLimit(limit, sample, wasFilled);
+            : adjustLimit(limit, sample, LOW_DELAY_NANOS, wasFilled);
     double bytesPerSecond =
         idleNanos > SAMPLE_TIMEOUT_NANOS ? 0 : next.fraction * MAX_COPY_BYTES_PER_SECOND;
     double minBytesPerSecond =
@@ -120,17 +124,18 @@ final class LinkThrottle {
         next.reductionNanos);
   }
 
-  private static EntryLimit adjustLimit(EntryLimit limit, Sample sample, boolean mayGrow) {
+  private static EntryLimit adjustLimit(
+      EntryLimit limit, Sample sample, long targetNanos, boolean mayGrow) {
     if (sample.delays.entryNanos() == NO_SAMPLE && sample.sampleAgeNanos <= SAMPLE_TIMEOUT_NANOS) {
       return limit;
     }
     long delayNanos = Math.max(0, sample.delays.entryNanos());
     long sinceReductionNanos = sample.nowNanos - limit.reductionNanos;
-    if (delayNanos > THRESHOLD_NANOS && sample.isReplicationAboveShare()) {
+    if (delayNanos > targetNanos && sample.isReplicationAboveShare()) {
       double factor =
           Math.max(
               MIN_REDUCTION_FACTOR,
-              MAX_REDUCTION_FACTOR * Math.sqrt((double) THRESHOLD_NANOS / delayNanos));
+              MAX_REDUCTION_FACTOR * Math.sqrt((double) targetNanos / delayNanos));
       // The last reduction shows only in round trips that began after it.
       return sinceReductionNanos > delayNanos
           ? new EntryLimit(factor * limit.fraction, sample.nowNanos)

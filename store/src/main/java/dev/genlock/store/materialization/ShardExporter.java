@@ -7,6 +7,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage.Import;
+import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.SilenceDetector;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
@@ -28,6 +29,7 @@ import java.util.random.RandomGenerator;
  */
 final class ShardExporter {
   private static final int RETRY_TICKS = 10;
+  private static final int MAX_RETRY_TICKS = 80;
 
   /** A destination that answers later than this would make the seal time out. */
   private static final int MAX_READY_SILENT_TICKS = 30;
@@ -58,6 +60,9 @@ final class ShardExporter {
     final List<Import> inFlight = new ArrayList<>();
 
     int silentTicks;
+
+    /** The value of {@code silentTicks} at the last retransmission. */
+    int retriedTicks;
   }
 
   /** {@code state} must hold every entry of earlier primaries. */
@@ -129,6 +134,7 @@ final class ShardExporter {
           addBacklog(-message.rows().length);
           destination.inFlight.remove(message);
           destination.silentTicks = 0;
+          destination.retriedTicks = 0;
           break;
         }
       }
@@ -140,7 +146,8 @@ final class ShardExporter {
     for (Destination destination : destinations.values()) {
       if (!destination.inFlight.isEmpty()
           && !links.copyBudget.hasWaitingMessages()
-          && ++destination.silentTicks % RETRY_TICKS == 0) {
+          && ++destination.silentTicks - destination.retriedTicks >= computeRetryTicks()) {
+        destination.retriedTicks = destination.silentTicks;
         destination.inFlight.forEach(message -> submitImport(destination, message));
       }
       if (destination.silentTicks > SilenceDetector.PROBE_DELAY_TICKS) {
@@ -151,6 +158,12 @@ final class ShardExporter {
       }
     }
     advance();
+  }
+
+  /** On a slow link, an import waits behind the others, which are sent and then replicated. */
+  private long computeRetryTicks() {
+    long queueNanos = 2 * links.copyBudget.estimateSendNanos(nodeBacklog.byteCount);
+    return Math.min(MAX_RETRY_TICKS, RETRY_TICKS + queueNanos / ReplicaContext.TICK_NANOS);
   }
 
   private void restart() {

@@ -292,6 +292,7 @@ public final class StoreNode {
     materializer.tick();
     resharding.tick();
     proxy.tick();
+    links.tick();
     links.silence.tick(session.getImage(), settings.nodeId());
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
       host.tables.reclaim();

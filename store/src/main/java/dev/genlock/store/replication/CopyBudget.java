@@ -53,6 +53,10 @@ public final class CopyBudget {
     }
   }
 
+  public long estimateSendNanos(long byteCount) {
+    return (long) (byteCount / bytesPerNano);
+  }
+
   /** Returns the size of the next message. */
   public int limitMessageBytes(int maxBytes) {
     int byteCount = (int) Math.min(maxBytes, bytesPerNano * BURST_NANOS);

@@ -15,6 +15,7 @@ import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.Forward;
 import dev.genlock.store.replication.PeerMessage.Forwarded;
+import dev.genlock.store.replication.PeerMessage.Fragment;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
@@ -74,6 +75,7 @@ public final class PeerFrames {
   private static final byte SNAPSHOT_END = 42;
   private static final byte PROXY_REQUEST = 48;
   private static final byte PROXY_REPLY = 49;
+  private static final byte FRAGMENT = 50;
   private static final List<Forward.Content> FORWARD_CONTENTS =
       List.of(Forward.Content.ENTRIES, Forward.Content.NOTICE, Forward.Content.ACK);
 
@@ -205,6 +207,11 @@ public final class PeerFrames {
         putHeader(PROXY_REPLY, message).putLong(reply.incarnation());
         putBytes(reply.frame());
       }
+      case Fragment fragment -> {
+        putHeader(FRAGMENT, message).putLong(fragment.frameId());
+        output.putInt(fragment.frameLength()).putInt(fragment.offset());
+        putBytes(fragment.data());
+      }
       case Ping _ -> putHeader(PING, message);
       case Pong _ -> putHeader(PONG, message);
       case Forward forward -> {
@@ -317,6 +324,8 @@ public final class PeerFrames {
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
       case PROXY_REQUEST -> new ProxyRequest(getBytes(input));
       case PROXY_REPLY -> new ProxyReply(input.getLong(), getBytes(input));
+      case FRAGMENT ->
+          new Fragment(shardId, input.getLong(), input.getInt(), input.getInt(), getBytes(input));
       case PING -> new Ping();
       case PONG -> new Pong();
       case FORWARD ->

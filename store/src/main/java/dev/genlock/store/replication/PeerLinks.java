@@ -38,6 +38,7 @@ public final class PeerLinks {
   private final FrameSender sender;
   private final RelayRouter router;
   private final RoundTripMeter roundTrips;
+  private final FragmentAssembler fragments = new FragmentAssembler();
   private final PeerFrames frames = new PeerFrames();
   private final Set<String> directPeerIds = new HashSet<>();
   private final Counter sentFrames;
@@ -100,6 +101,11 @@ public final class PeerLinks {
         .toList();
   }
 
+  /** Must be called every {@link ReplicaContext#TICK_NANOS}. */
+  public void tick() {
+    fragments.tick();
+  }
+
   public RoundPlan getRoundPlan() {
     return plan;
   }
@@ -152,7 +158,7 @@ public final class PeerLinks {
     router.sendAck(primaryId, ack);
   }
 
-  private byte[] encodeFrame(PeerMessage message) {
+  byte[] encodeFrame(PeerMessage message) {
     frames.beginFrame(session.getClusterId(), session.getSelf());
     frames.add(message);
     return frames.copyFrame();
@@ -199,6 +205,12 @@ public final class PeerLinks {
     switch (message) {
       case PeerMessage.Ping _ -> sender.send(peer.nodeId(), new PeerMessage.Pong());
       case PeerMessage.Pong _ -> silence.recordPong(peer.nodeId());
+      case PeerMessage.Fragment fragment -> {
+        byte[] frame = fragments.addFragment(peer, fragment);
+        if (frame != null) {
+          router.receive(peer, PeerFrames.decode(frame, 0, frame.length).messages().getFirst());
+        }
+      }
       default -> router.receive(peer, message);
     }
   }

@@ -60,6 +60,15 @@ public sealed interface PeerMessage {
   /** The answer to a {@link Ping}. */
   record Pong() implements PeerMessage {}
 
+  /**
+   * Part of an encoded frame that would occupy a slow link for too long. From cluster version 3 on.
+   *
+   * @param frameId grows within the sender's process
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Fragment(int shardId, long frameId, int frameLength, int offset, byte[] data)
+      implements PeerMessage {}
+
   /** Asks a relay to pass {@code frame} on. */
   @SuppressWarnings("ArrayRecordComponent")
   record Forward(List<String> destinationIds, Content content, byte[] frame)

@@ -1,9 +1,11 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.Decision;
+import dev.genlock.store.replication.PeerMessage.Fragment;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
@@ -12,6 +14,7 @@ import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -356,42 +359,97 @@ final class PeerStream {
         index + 1,
         lastIndex,
         context.links.copyBudget.limitMessageBytes(context.limits.catchUpBytes()),
-        encodedEntries -> {
-          if (hasReachedTail) {
-            // Commits may be waiting for these entries.
-            sendReadEntries(index, lastIndex, encodedEntries);
-          } else {
-            submitCopy(() -> sendReadEntries(index, lastIndex, encodedEntries));
-          }
-        });
+        encodedEntries -> handleReadEntries(index, lastIndex, encodedEntries));
   }
 
-  /** Sends the entries that the disk had after {@code index}, and returns their size. */
-  private int sendReadEntries(long index, long lastIndex, List<byte[]> encodedEntries) {
-    readingDisk = false;
+  /** Sends the entries that the disk had after {@code index}. */
+  private void handleReadEntries(long index, long lastIndex, List<byte[]> encodedEntries) {
+    boolean mayDelayCommits = hasReachedTail;
     hasReachedTail = false;
     if (closed) {
-      return 0;
+      return;
     }
     List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
     if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
+      readingDisk = false;
       startSnapshot(index);
-      return 0;
+      return;
     }
-    sendEntries(index, entries.getFirst().getPreviousTerm(), entries);
+    Append append =
+        new Append(
+            state.getShardId(),
+            term,
+            index,
+            entries.getFirst().getPreviousTerm(),
+            log.getCommitIndex(),
+            true,
+            entries);
+    int byteCount = encodedEntries.stream().mapToInt(entry -> entry.length).sum();
+    Runnable onSent = () -> recordSentEntries(append, lastIndex, byteCount);
+    IntSupplier sender =
+        () -> {
+          if (closed) {
+            return 0;
+          }
+          context.links.send(peer.nodeId(), append);
+          onSent.run();
+          return byteCount;
+        };
+    if (mayDelayCommits) {
+      var _ = sender.getAsInt();
+    } else if (needsFragments(entries.getLast())) {
+      submitFragment(context.createId(), context.links.encodeFrame(append), 0, onSent);
+    } else {
+      submitCopy(sender);
+    }
+  }
+
+  /** Only the last entry of a read can exceed its limit. */
+  private boolean needsFragments(LogEntry lastEntry) {
+    int byteCount = lastEntry.getBytes().length;
+    return context.session.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        && context.links.copyBudget.limitMessageBytes(byteCount) < byteCount;
+  }
+
+  private void submitFragment(long frameId, byte[] frame, int offset, Runnable onSent) {
+    submitCopy(
+        () -> {
+          if (closed) {
+            return 0;
+          }
+          int end = offset + context.links.copyBudget.limitMessageBytes(frame.length - offset);
+          byte[] data = Arrays.copyOfRange(frame, offset, end);
+          context.links.send(
+              peer.nodeId(), new Fragment(state.getShardId(), frameId, frame.length, offset, data));
+          if (end < frame.length) {
+            submitFragment(frameId, frame, end, onSent);
+          } else {
+            onSent.run();
+          }
+          return data.length;
+        });
+  }
+
+  private void recordSentEntries(Append append, long lastIndex, int byteCount) {
+    readingDisk = false;
+    sentIndex = append.previousIndex() + append.entries().size();
+    sentTerm = append.entries().getLast().getTerm();
+    pacer.recordMessage(byteCount);
+    sendEntryNotices();
     if (sentIndex == lastIndex) {
       hasReachedTail = true;
       onReachedTail.run();
     }
-    int byteCount = encodedEntries.stream().mapToInt(entry -> entry.length).sum();
-    pacer.recordMessage(byteCount);
-    return byteCount;
   }
 
   private void sendEntries(long previousIndex, long previousTerm, List<LogEntry> entries) {
     sentIndex = previousIndex + entries.size();
     sentTerm = entries.isEmpty() ? previousTerm : entries.getLast().getTerm();
     sendAppend(previousIndex, previousTerm, true, entries);
+    sendEntryNotices();
+  }
+
+  private void sendEntryNotices() {
     entryNotices.get().forEach(notice -> context.links.multicast(peer.nodeId(), notice));
   }
 
