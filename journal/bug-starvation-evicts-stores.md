@@ -36,6 +36,6 @@ As for the network, nobody is now excluded while more than a twentieth of the no
 ## A node without CPU: open
 
 A store node that gets no CPU for over a second sends the same as a paused one: nothing. Every commit of its shards waits for it, so the registry must exclude it to keep the promise on writes, and it rejoins by itself.
-No detector can tell the two apart, so this half has no test.
+[No detector can tell the two apart](bug-starved-node-is-evicted.md).
 
 A registry node at nice 0 can still starve beside store nodes at nice -10 on the same CPUs. That was neither reproduced nor changed: the only machine had a load average of over 100, so no run could show an effect.

@@ -207,6 +207,31 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
+  @ExpectedToFail("cut-link-blames-required-node")
+  void restartAtOneEndOfACutLinkStallsWritesOnlyBriefly() {
+    startCluster(3);
+    cutLink(getStore(1).getHost(), getStore(2).getHost());
+    writeForSeconds(10);
+
+    getStore(cluster.getImage().isLive("store-1") ? 1 : 2).crash(false, 5_000_000_000L);
+
+    for (int count = 0; count < 8; count++) {
+      assertWritesSucceedWithin(3000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("starved-node-is-evicted")
+  void nodeWithoutCpuKeepsItsReplicas() {
+    startCluster(3);
+
+    getStore(1).getHost().findProcess().pause(2_500_000_000L);
+
+    assertWritesSucceedWithin(2000);
+    assertThat(cluster.getImage().isLive("store-1")).isTrue();
+  }
+
+  @Test
   void unreachableNodeReturnsWhenItsLinksDo() {
     startCluster(3);
     for (int number = 2; number <= 3; number++) {
