@@ -207,7 +207,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("cut-link-blames-required-node")
   void restartAtOneEndOfACutLinkStallsWritesOnlyBriefly() {
     startCluster(3);
     cutLink(getStore(1).getHost(), getStore(2).getHost());

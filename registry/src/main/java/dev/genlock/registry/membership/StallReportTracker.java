@@ -20,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -208,7 +209,7 @@ final class StallReportTracker {
     for (int nodeCount = congested ? condition.recentExclusionCount() : 0;
         nodeCount < MAX_LOCAL_FAULT_NODE_COUNT && !unresolved.isEmpty();
         nodeCount++) {
-      String nodeId = findMostReportedNode(unresolved, unresolved);
+      String nodeId = findMostReportedNode(unresolved, unresolved, _ -> false);
       unresolved.removeIf(report -> report.involves(nodeId));
     }
     return unresolved.isEmpty() || (!congested && haveCommonZone(reports, image.nodes()));
@@ -272,8 +273,10 @@ final class StallReportTracker {
   /**
    * Returns the node in the most reports, preferring a suspect to its reporter. Those of {@code
    * allReports} count that no exclusion would resolve too, because they show which end is cut off.
+   * Among equals, it prefers a node that no shard needs.
    */
-  private static String findMostReportedNode(List<Report> reports, List<Report> allReports) {
+  private static String findMostReportedNode(
+      List<Report> reports, List<Report> allReports, Predicate<String> isRequired) {
     Map<String, Set<String>> neighbours = new TreeMap<>();
     Map<String, Integer> reporterCounts = new HashMap<>();
     for (Report report : reports) {
@@ -288,7 +291,8 @@ final class StallReportTracker {
     return Collections.max(
         neighbours.keySet(),
         Comparator.comparingInt((String id) -> neighbours.getOrDefault(id, Set.of()).size())
-            .thenComparingInt(id -> reporterCounts.getOrDefault(id, 0)));
+            .thenComparingInt(id -> reporterCounts.getOrDefault(id, 0))
+            .thenComparing(id -> !isRequired.test(id)));
   }
 
   private static @Nullable String chooseNode(
@@ -302,11 +306,12 @@ final class StallReportTracker {
     if (longestNanos < FailureTimeouts.STALL_COLLECTION_NANOS) {
       return null;
     }
-    String nodeId = findMostReportedNode(reports, allReports);
+    MemberHealth health = new MemberHealth(image.nodes());
+    Predicate<String> isRequired =
+        id -> health.isRequiredForQuorum(id, image.rosters().values(), excludedIds);
+    String nodeId = findMostReportedNode(reports, allReports, isRequired);
     boolean isExclusionDeferred =
-        longestNanos < FailureTimeouts.QUORUM_MEMBER_STALL_NANOS
-            && new MemberHealth(image.nodes())
-                .isRequiredForQuorum(nodeId, image.rosters().values(), excludedIds);
+        longestNanos < FailureTimeouts.QUORUM_MEMBER_STALL_NANOS && isRequired.test(nodeId);
     return isExclusionDeferred ? null : nodeId;
   }
 
