@@ -62,6 +62,7 @@ def test_selection_uses_the_generation_numbers_of_the_manifest_file(client):
     document = json.loads(local.json_text)
     for generation in document["views"][0]["generations"]:
         generation["number"] += 1
+        generation["definition"]["description"] = None  # A file of 0.2.0 has no checksum.
     manifest = genlock.Manifest.from_json(json.dumps(document))
     client.promote_manifest("imported", manifest)
 

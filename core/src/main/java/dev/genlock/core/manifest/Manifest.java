@@ -77,7 +77,11 @@ public record Manifest(String id, List<ManifestFeature> features, List<ViewBindi
               .formatted(GenlockException.formatValue(version), FORMAT_VERSION));
     }
     FileContents contents = JsonCodec.read(json, FileContents.class);
-    Manifest manifest = new Manifest(contents.id(), contents.features(), contents.views());
+    Manifest manifest =
+        new Manifest(
+            contents.id(),
+            contents.features(),
+            GenerationChecksums.verifyAndRemoveChecksums(contents.views()));
     manifest.verify();
     return manifest;
   }
@@ -86,7 +90,9 @@ public record Manifest(String id, List<ManifestFeature> features, List<ViewBindi
   public String toJson() {
     return JsonCodec.getMapper()
         .writerWithDefaultPrettyPrinter()
-        .writeValueAsString(new FileContents(FORMAT_VERSION, id, features, views));
+        .writeValueAsString(
+            new FileContents(
+                FORMAT_VERSION, id, features, GenerationChecksums.addChecksums(views)));
   }
 
   public void write(Path path) {

@@ -147,6 +147,64 @@ class ManifestTest {
     assertRejected("absent.json does not exist", () -> Manifest.read(Path.of("absent.json")));
   }
 
+  @Test
+  void rejectsEditsOfFieldsThatNoFingerprintCovers() {
+    String json = buildWithDescription(null).toJson();
+    Map.of(
+            "\"source_number\" : 1", "\"source_number\" : 2",
+            "\"number\" : 1", "\"number\" : 2",
+            "\"max_lag\"", "\"retention\" : \"30d\", \"max_lag\"")
+        .forEach(
+            (original, edited) ->
+                assertRejected(
+                    "does not match its checksum",
+                    () -> Manifest.fromJson(json.replace(original, edited))));
+  }
+
+  @Test
+  void fileWithoutChecksumsIsAccepted() {
+    Manifest manifest = buildWithDescription(null);
+    String json = manifest.toJson().replace("\"[genlock checksum 09cc9f3f6a960705]\"", "null");
+
+    assertFalse(json.contains("checksum"), json);
+    assertEquals(manifest, Manifest.fromJson(json));
+  }
+
+  @Test
+  void checksumChangesOnlyADescriptionThatLeavesNoRoomForIt() {
+    for (String description : List.of("", " ", "a\n", "a [genlock checksum 0123456789abcdef]")) {
+      Manifest manifest = buildWithDescription(description);
+      assertEquals(manifest, Manifest.fromJson(manifest.toJson()));
+    }
+    String emoji = Character.toString(0x1F355);
+    assertEquals(
+        buildWithDescription("a" + emoji.repeat(2029)),
+        Manifest.fromJson(buildWithDescription("a" + emoji.repeat(2047)).toJson()));
+  }
+
+  private static Manifest buildWithDescription(String description) {
+    Manifest manifest = build("restaurant_prep@1:prep_time");
+    ViewBinding binding = manifest.views().get(0);
+    AcceptedGeneration trained = binding.getTrainedGeneration();
+    ViewDefinition view = trained.definition();
+    var generation =
+        new AcceptedGeneration(
+            1,
+            trained.fingerprint(),
+            new ViewDefinition(
+                view.name(),
+                view.source(),
+                view.features(),
+                view.maxStaleness(),
+                description,
+                null),
+            1);
+    return new Manifest(
+        manifest.id(),
+        manifest.features(),
+        List.of(new ViewBinding(null, binding.view(), binding.keyFields(), List.of(generation))));
+  }
+
   private static Manifest build(String... references) {
     return build(false, references);
   }

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.DefaultLocale;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrainingSetBuilderTest {
   private static final String DEFINITIONS =
@@ -363,7 +362,6 @@ class TrainingSetBuilderTest {
   }
 
   @Test
-  @ExpectedToFail("edited-manifest-accepted")
   void manifestWithAnEditedRetentionIsRefused() throws Exception {
     definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 30d,");
     Path file = directory.resolve("manifest.json");
