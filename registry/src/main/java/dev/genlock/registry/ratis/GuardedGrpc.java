@@ -144,39 +144,47 @@ public final class GuardedGrpc implements RpcType {
         RaftServer.Division division, LeaderState state, FollowerInfo follower) {
       GrpcServicesImpl unguarded = Objects.requireNonNull(services);
       // The appender casts the server's transport to its own class, which the proxy is not.
-      return new GrpcLogAppender(division, state, follower) {
-        @Override
-        public GrpcServicesImpl getServerRpc() {
-          return unguarded;
-        }
-
-        // Ratis 3.2.2 tries to append the first entry of a purged log, although the request must
-        // name the term of the entry before it.
-        @Override
-        public @Nullable SnapshotInfo shouldInstallSnapshot() {
-          SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-          long nextIndex = follower.getNextIndex();
-          boolean isPreviousPurged = nextIndex > 0 && nextIndex == getRaftLog().getStartIndex();
-          return isPreviousPurged && snapshot != null && snapshot.getIndex() >= nextIndex
-              ? snapshot
-              : super.shouldInstallSnapshot();
-        }
-
-        // Ratis 3.2.2 fails if a reply changes the follower's next index, or a purge removes an
-        // entry, while a request is being built. It never restarts a failed appender.
-        @Override
-        public void run() throws IOException {
-          do {
-            try {
-              super.run();
-            } catch (RuntimeException | RaftLogIOException e) {
-              LOGGER.warn("Restarting the log appender of {}", follower.getName(), e);
-              clearEntryBuffer(this);
-              LockSupport.parkNanos(APPENDER_RESTART_DELAY_NANOS);
+      LogAppender appender =
+          new GrpcLogAppender(division, state, follower) {
+            @Override
+            public GrpcServicesImpl getServerRpc() {
+              return unguarded;
             }
-          } while (isRunning());
-        }
-      };
+
+            // Ratis 3.2.2 tries to append the first entry of a purged log, although the request
+            // must
+            // name the term of the entry before it.
+            @Override
+            public @Nullable SnapshotInfo shouldInstallSnapshot() {
+              SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+              long nextIndex = follower.getNextIndex();
+              boolean isPreviousPurged = nextIndex > 0 && nextIndex == getRaftLog().getStartIndex();
+              return isPreviousPurged && snapshot != null && snapshot.getIndex() >= nextIndex
+                  ? snapshot
+                  : super.shouldInstallSnapshot();
+            }
+
+            // Ratis 3.2.2 fails if a reply changes the follower's next index, or a purge removes an
+            // entry, while a request is being built. It never restarts a failed appender.
+            @Override
+            public void run() throws IOException {
+              do {
+                try {
+                  super.run();
+                } catch (RuntimeException | RaftLogIOException e) {
+                  LOGGER.warn("Restarting the log appender of {}", follower.getName(), e);
+                  clearEntryBuffer(this);
+                  LockSupport.parkNanos(APPENDER_RESTART_DELAY_NANOS);
+                }
+              } while (isRunning());
+            }
+          };
+      guard
+          .followerChannels()
+          .put(
+              follower.getId().toByteString(),
+              new FollowerChannel(appender, unguarded.getProxies()));
+      return appender;
     }
   }
 }

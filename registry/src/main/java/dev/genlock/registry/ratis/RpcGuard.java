@@ -1,8 +1,10 @@
 package dev.genlock.registry.ratis;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -20,6 +22,7 @@ import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.util.IOUtils;
@@ -39,7 +42,8 @@ record RpcGuard(
     AppendQueue appends,
     AtomicLong leaderCommitIndex,
     VoteFailures voteFailures,
-    GrantedVotes grantedVotes) {
+    GrantedVotes grantedVotes,
+    Map<ByteString, FollowerChannel> followerChannels) {
   RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
     this(
         ownId,
@@ -48,12 +52,17 @@ record RpcGuard(
         new AppendQueue(),
         new AtomicLong(),
         new VoteFailures(),
-        new GrantedVotes());
+        new GrantedVotes(),
+        new ConcurrentHashMap<>());
   }
 
   RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
       throws IOException {
     checkRecipient(request.getServerRequest());
+    FollowerChannel channel = followerChannels.get(request.getServerRequest().getRequestorId());
+    if (channel != null) {
+      channel.replaceIfStalled();
+    }
     if (!permitsVote(request)) {
       return createVoteRefusal(request);
     }

@@ -146,6 +146,27 @@ class RatisLogTest {
   }
 
   @Test
+  void leaderReplacesStalledConnectionsToAFollowerThatItCanReach() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      int follower = (group.waitForLeader() + 1) % 3;
+      group.stop(follower);
+      ServerSocket listener =
+          new ServerSocket(group.getConsensusPort(follower), 16, InetAddress.getLoopbackAddress());
+      listener.setSoTimeout(30_000);
+
+      // The connections for entries and for heartbeats stay open and unanswered, as after a cut.
+      try (Socket _ = listener.accept();
+          Socket _ = listener.accept()) {
+        listener.close();
+        TestGroup.waitUntil(group.start(follower, false)::isVoter);
+        group.commit("after the cut");
+
+        group.waitUntilAllApplied("after the cut");
+      }
+    }
+  }
+
+  @Test
   void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
       group.commit("first");
