@@ -6,8 +6,9 @@
 
 **Cause.** The end of the first snapshot's load cleared Ratis's request to load the second.
 
-**Fix.** [An earlier one](bug-installed-snapshot-shortens-log.md): a snapshot is refused while another is loading. [A short window](ratis-assumptions.md#read-and-not-tested) remains, and `LagMonitor` still compares commit indexes, not applied ones.
+**Fix.** [An earlier one](bug-installed-snapshot-shortens-log.md): a snapshot is refused while another is loading. [A short window](ratis-assumptions.md#read-and-not-tested) remains.
+A voter now compares its applied index with the leader's commit index, so one that applies nothing for 10 s fails its health check. The leader knows only commit indexes, so `status` does not name it.
 
-**Test.** `GuardedRatisTest.secondSnapshotIsRefusedUntilTheFirstIsLoaded`.
+**Test.** `GuardedRatisTest.secondSnapshotIsRefusedUntilTheFirstIsLoaded` and `followerThatCommitsEntriesWithoutApplyingThemLags`.
 
 **Cost.** None.

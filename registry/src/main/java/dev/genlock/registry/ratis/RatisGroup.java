@@ -134,7 +134,7 @@ final class RatisGroup implements AutoCloseable {
     return division.getInfo().getLastAppliedIndex();
   }
 
-  /** Records the commit index of every voter if this member leads, and otherwise its own. */
+  /** Records this member's applied index and, if it leads, the commit index of the other voters. */
   void recordCommitIndexes(LagMonitor monitor, long nowNanos) {
     boolean leading = isLeading();
     long leaderIndex =
@@ -142,10 +142,11 @@ final class RatisGroup implements AutoCloseable {
     Map<Address, Long> indexes = new HashMap<>();
     for (CommitInfoProto commit : division.getCommitInfos()) {
       RaftPeerId id = RaftPeerId.valueOf(commit.getServer().getId());
-      if (leading || id.equals(server.getId())) {
+      if (leading) {
         indexes.merge(Member.fromPeerId(id).address(), commit.getCommitIndex(), Math::max);
       }
     }
+    indexes.put(Member.fromPeerId(server.getId()).address(), getAppliedIndex());
     monitor.recordCommitIndexes(leaderIndex, indexes, nowNanos);
   }
 

@@ -162,6 +162,24 @@ class GuardedRatisTest {
     waitUntil(() -> follower.group.getAppliedIndex() == 8);
   }
 
+  @Test
+  void followerThatCommitsEntriesWithoutApplyingThemLags() throws Exception {
+    Voter follower = new Voter(0);
+    follower.loop.execute(loopReleased::join);
+    follower.installSnapshot(1, 1, createVotersEntry(1, 0, 5), true);
+    follower.appendEntries(1, TermIndex.valueOf(1, 1), 2, createEntry(1, 2));
+    LagMonitor monitor = new LagMonitor();
+
+    follower.group.recordCommitIndexes(monitor, 0);
+    assertThat(monitor.listLaggingVoters(Long.MAX_VALUE))
+        .containsExactly(members.getFirst().address());
+
+    loopReleased.complete(null);
+    waitUntil(() -> follower.group.getAppliedIndex() == 2);
+    follower.group.recordCommitIndexes(monitor, 1);
+    assertThat(monitor.listLaggingVoters(Long.MAX_VALUE)).isEmpty();
+  }
+
   /** A paused state machine takes no snapshot, so the log would grow until the next restart. */
   @Test
   void followerThatCatchesUpFromTheLogEndsThePauseOfAnAbandonedSnapshot() throws Exception {
