@@ -2,6 +2,7 @@ package dev.genlock.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.state.LogEntry;
 import java.nio.file.Path;
@@ -15,7 +16,17 @@ class WaitingShardLogTest {
 
   @Test
   void uncommittedEntryDoesNotPinTheLogOfOtherShards() {
+    assertThat(measureLogBytes(ClusterVersion.RELEASE_0_3)).isLessThan(400L << 20);
+  }
+
+  @Test
+  void uncommittedEntryIsNotMovedAtClusterVersion2() {
+    assertThat(measureLogBytes(ClusterVersion.INITIAL)).isGreaterThan(512L << 20);
+  }
+
+  private long measureLogBytes(int clusterVersion) {
     try (DiskNodeFixture node = new DiskNodeFixture(directory)) {
+      node.clusterVersion = clusterVersion;
       node.applyImage(0, 1, 2);
       RowBlockWriter noRows = new RowBlockWriter();
       LogEntry entry =
@@ -32,7 +43,7 @@ class WaitingShardLogTest {
         node.runTicks(1);
       }
 
-      assertThat(node.disk.getUsedBytes()).isLessThan(400L << 20);
+      return node.disk.getUsedBytes();
     }
   }
 }
