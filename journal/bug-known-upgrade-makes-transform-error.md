@@ -1,22 +1,24 @@
-# The upgrade from 0.1.0 turns a served value into `TRANSFORM_ERROR` (open)
+# The upgrade from 0.1.0 turned a served value into `TRANSFORM_ERROR`
 
 **Found by** an independent tester of upgrades. The changelog of 0.2.0 already stated it.
 
-**Symptom.** `text.contains(phrase)` of 68 kB and 8 kB was `true` on 0.1.0, and is `TRANSFORM_ERROR` in the same generation afterwards.
+**Symptom.** `text.contains(phrase)` of 68 kB and 8 kB was `true` on 0.1.0, and `TRANSFORM_ERROR` in the same generation afterwards.
 
 **Cause.** 0.2.0 added the step and memory limits to dialect 1 instead of making them a new dialect.
 
-**Why it is open.** Both releases store such a feature as dialect 1 with the same fingerprint, and they gave it different values. So every rule changes the generations of one of them. These were considered, and none was built:
+**Fix.** When the registry takes over the log or a backup of 0.1.0 at cluster version 3, it marks the views with `hasUnlimitedSteps`, and store nodes compile them without the step limit.
+The limit is part of a stored column's id, so a later view with the same expression shares no values with them. A cluster that 0.2.0 upgraded has served the error since, and keeps it.
 
-| Option | Result |
+| Rejected | Reason |
 |---|---|
-| No limits in dialect 1 | The generations of 0.2.0 change: their stored errors disagree with new rows and with training sets. One row can again hold a primary for minutes, in every generation of 0.2.0 that needs no later dialect. |
-| A mark on the generations that 0.1.0 created | A manifest carries only the definition, so its training sets would disagree with the store. A cluster that 0.2.0 has upgraded has served the error since. |
+| No limits in dialect 1 | It changes the generations of 0.2.0. |
 | A cheaper charge for searches | It repairs this example alone, and also changes values of 0.2.0. |
+| No memory limit for marked views | One legal row could again end the store nodes. A value that needs over 16 MiB therefore still becomes `TRANSFORM_ERROR` (`upgrade-applies-memory-limit`). |
 
-**No rule keeps the values of both releases.** The same definitions were applied to a cluster of each release. `manifest create` wrote identical files, with the id `a0047141233347af944d2b44943c4a9c`. From that file and one row, `training-set` gave `true` with 0.1.0 and `TRANSFORM_ERROR` with 0.2.0. A later release gets the same inputs, and can give only one of these results.
-A mark would keep the served values of a cluster that comes straight from 0.1.0. But they would then differ from the training sets of its shipped manifests, and its generations would again have no bound on time or memory.
+**Training sets keep the limit.** Both releases write identical manifests for these definitions. From that file and one row, `training-set` gave `true` with 0.1.0 and `TRANSFORM_ERROR` with 0.2.0,
+so a later release can match only one. An earlier attempt stopped there, but a store has the registry's history as a further input.
 
-The status is explicit, so no wrong value is served.
+**Test.** `UpgradeEndToEndTest`, `LogReplayTest.viewsOfRelease1HaveUnlimitedStepsUnlessRelease2UpgradedThem` and `CostLimitTest.onlyAGenerationOfRelease1KeepsAValueThatWasServedBeforeTheStepLimit`.
+The last replaces an expected failure that demanded the value of every generation of dialect 1. `generationOfRelease1KeepsAValueThatWasServedBeforeTheMemoryLimit` is expected to fail.
 
-**Test.** `CostLimitTest.firstDialectKeepsAValueThatWasServedBeforeTheStepLimit`, expected to fail.
+**Cost.** As in 0.1.0, a row of such a view can take minutes. Its training row has `TRANSFORM_ERROR` where the store has a value. Images and backups of version 3 have one more field.

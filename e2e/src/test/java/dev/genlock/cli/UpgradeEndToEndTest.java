@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.cli.command.GatewayClient;
 import dev.genlock.cli.command.Output;
+import dev.genlock.client.GenlockClient;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.Directories;
 import dev.genlock.launcher.cluster.LocalCluster;
@@ -125,6 +126,10 @@ class UpgradeEndToEndTest {
         .isEqualTo("RETIRED");
     assertThat(cluster.runForJson("history").required("entries"))
         .containsSequence(readJson("history.json").required("entries"));
+    try (GenlockClient client = cluster.connectClient()) {
+      assertThat(client.getAdminClient().getView("prep", 1).hasUnlimitedSteps())
+          .isEqualTo(release.equals("0.1.0"));
+    }
   }
 
   /** A new generation reads every stored source row, and fingerprints must still match. */

@@ -140,7 +140,10 @@ final class SimulatedStoreServer implements Server {
                 loop.getRandom().nextLong(MAX_COMPILE_NANOS),
                 () ->
                     onCompiled.accept(
-                        TRANSFORMS.computeIfAbsent(view, ViewTransform::compile), null));
+                        view.hasUnlimitedSteps()
+                            ? ViewTransform.compile(view.definition(), true)
+                            : TRANSFORMS.computeIfAbsent(view.definition(), ViewTransform::compile),
+                        null));
     WorkerPool workers =
         (task, onDone) ->
             loop.schedule(

@@ -10,6 +10,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -38,11 +39,17 @@ public final class ViewTransform {
   private final List<StoredColumn> storedColumns;
 
   private ViewTransform(
-      ViewDefinition view, RowLayout sourceLayout, List<FeatureProgram> programs) {
+      ViewDefinition view,
+      RowLayout sourceLayout,
+      List<FeatureProgram> programs,
+      boolean hasUnlimitedSteps) {
     this.sourceLayout = sourceLayout;
     outputLayout = RowLayout.of(view);
     this.programs = programs;
     stepLimits = CostMeter.computeStepLimits(programs);
+    if (hasUnlimitedSteps) {
+      Arrays.fill(stepLimits, Long.MAX_VALUE);
+    }
     storedColumnsByFeature = new StoredColumn[programs.size()];
     storedColumns = createStoredColumns(view);
   }
@@ -89,6 +96,11 @@ public final class ViewTransform {
    * @throws GenlockException with INVALID_ARGUMENT, naming the first invalid feature
    */
   public static ViewTransform compile(ViewDefinition view) {
+    return compile(view, false);
+  }
+
+  /** Compiles {@code view}, and omits the step limit if {@code hasUnlimitedSteps}. */
+  public static ViewTransform compile(ViewDefinition view, boolean hasUnlimitedSteps) {
     RowLayout sourceLayout = SOURCE_LAYOUTS.computeIfAbsent(view.source(), RowLayout::of);
     List<FeatureProgram> programs = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
@@ -98,7 +110,7 @@ public final class ViewTransform {
         throw e.withContext("view " + view.name() + ", feature " + feature.name());
       }
     }
-    return new ViewTransform(view, sourceLayout, programs);
+    return new ViewTransform(view, sourceLayout, programs, hasUnlimitedSteps);
   }
 
   /** Compiles a sample view, because the first compilation loads classes for a second or more. */

@@ -1,5 +1,6 @@
 package dev.genlock.transform;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.transform.TransformFixture.VALUES;
 import static dev.genlock.transform.TransformFixture.apply;
 import static dev.genlock.transform.TransformFixture.compile;
@@ -14,6 +15,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.row.RowLayout;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** This module's tests run with the smallest heap of a store node, 128 MiB. */
 class CostLimitTest {
@@ -64,14 +65,38 @@ class CostLimitTest {
   }
 
   @Test
-  @ExpectedToFail("known-upgrade-makes-transform-error")
-  void firstDialectKeepsAValueThatWasServedBeforeTheStepLimit() {
+  void onlyAGenerationOfRelease1KeepsAValueThatWasServedBeforeTheStepLimit() {
     FeatureDefinition feature =
         FeatureDefinition.of("f", ValueType.BOOL, "cuisine.contains(missing_text)").withDialect(1);
     Map<String, Object> row =
         Map.of("cuisine", "a".repeat(68_000), "missing_text", "a".repeat(8000));
 
-    assertThat(evaluate(feature, row)).isEqualTo("true");
+    StoredColumn column = compileWithUnlimitedSteps(feature);
+
+    assertThat(evaluateColumn(column, row)).isEqualTo("true");
+    assertThat(evaluate(feature, row)).isEqualTo(ERROR);
+    assertThat(column.getId())
+        .isNotEqualTo(TransformFixture.compile(feature).getStoredColumns().getFirst().getId());
+  }
+
+  @Test
+  @ExpectedToFail("upgrade-applies-memory-limit")
+  void generationOfRelease1KeepsAValueThatWasServedBeforeTheMemoryLimit() {
+    FeatureDefinition feature =
+        FeatureDefinition.of("f", ValueType.BOOL, "size(cuisine.split(',')) > 1").withDialect(1);
+    Map<String, Object> row = Map.of("cuisine", "a,".repeat(400_000));
+
+    assertThat(evaluateColumn(compileWithUnlimitedSteps(feature), row)).isEqualTo("true");
+  }
+
+  private static StoredColumn compileWithUnlimitedSteps(FeatureDefinition feature) {
+    var view = new ViewDefinition("v", TransformFixture.SOURCE, List.of(feature), null, null, null);
+    return ViewTransform.compile(view, true).getStoredColumns().getFirst();
+  }
+
+  private static String evaluateColumn(StoredColumn column, Map<String, Object> row) {
+    return TransformFixture.formatFeature(
+        column.getLayout(), TransformFixture.apply(column.createEvaluator(), row), 0);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewBody;
 import dev.genlock.core.definition.ViewDefinition;
@@ -21,7 +22,8 @@ public record ViewEntry(
     int sourceId,
     int keyspaceId,
     GenerationState state,
-    long backfillEpoch) {
+    long backfillEpoch,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnlimitedSteps) {
 
   static ViewEntry of(ViewGeneration view, int clusterVersion) {
     boolean embedsSource = clusterVersion == ClusterVersion.UNVERSIONED;
@@ -34,7 +36,8 @@ public record ViewEntry(
         view.sourceId(),
         view.keyspaceId(),
         view.state(),
-        view.backfillEpoch());
+        view.backfillEpoch(),
+        view.hasUnlimitedSteps());
   }
 
   ViewGeneration toGeneration(SourceDefinition source) {
@@ -46,6 +49,7 @@ public record ViewEntry(
         sourceId,
         keyspaceId,
         state,
-        backfillEpoch);
+        backfillEpoch,
+        hasUnlimitedSteps);
   }
 }

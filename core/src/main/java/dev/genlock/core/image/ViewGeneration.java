@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.ViewDefinition;
 
 /**
@@ -7,6 +8,8 @@ import dev.genlock.core.definition.ViewDefinition;
  *
  * @param id the table id, unique among all source and view generations and never reused
  * @param backfillEpoch the epoch that started the newest backfill
+ * @param hasUnlimitedSteps whether the cluster took it over directly from release 0.1.0, whose
+ *     expressions had no step limit; always false below cluster version 3
  */
 public record ViewGeneration(
     int id,
@@ -16,9 +19,36 @@ public record ViewGeneration(
     int sourceId,
     int keyspaceId,
     GenerationState state,
-    long backfillEpoch) {
+    long backfillEpoch,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnlimitedSteps) {
+  /** Creates a generation with the step limit. */
+  public ViewGeneration(
+      int id,
+      int number,
+      String fingerprint,
+      ViewDefinition definition,
+      int sourceId,
+      int keyspaceId,
+      GenerationState state,
+      long backfillEpoch) {
+    this(id, number, fingerprint, definition, sourceId, keyspaceId, state, backfillEpoch, false);
+  }
+
+  public ViewGeneration withUnlimitedSteps() {
+    return new ViewGeneration(
+        id, number, fingerprint, definition, sourceId, keyspaceId, state, backfillEpoch, true);
+  }
+
   public ViewGeneration withState(GenerationState newState, long newBackfillEpoch) {
     return new ViewGeneration(
-        id, number, fingerprint, definition, sourceId, keyspaceId, newState, newBackfillEpoch);
+        id,
+        number,
+        fingerprint,
+        definition,
+        sourceId,
+        keyspaceId,
+        newState,
+        newBackfillEpoch,
+        hasUnlimitedSteps);
   }
 }

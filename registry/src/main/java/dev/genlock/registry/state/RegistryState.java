@@ -236,6 +236,9 @@ public final class RegistryState {
     } else if (image.clusterVersion() == ClusterVersion.UNVERSIONED) {
       // The upgrade from release 0.1.0 stops all nodes, so none needs an intermediate version.
       editor.raiseClusterVersion(command.clusterVersion());
+      if (editor.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+        image.views().values().forEach(view -> editor.views.put(view.withUnlimitedSteps()));
+      }
       catalog.convertState(editor, clusterTimeMicros);
     }
   }

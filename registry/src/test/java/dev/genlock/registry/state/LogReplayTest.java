@@ -20,6 +20,7 @@ import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -65,6 +66,23 @@ class LogReplayTest {
       assertThat(node.getCatalogState().progress().values())
           .allMatch(progress -> progress.deliveries() != null);
     }
+  }
+
+  /** Release 0.2.0 has served these generations with the step limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void viewsOfRelease1HaveUnlimitedStepsUnlessRelease2UpgradedThem(int version) throws IOException {
+    ReplayingNode node = new ReplayingNode();
+    node.restoreSnapshot(RecordedLog.readLogs("0.1.0").getFirst().lastSnapshot());
+
+    node.applyEntry(new LogEntry(0, 0, 0, new Command.Initialize("", 3, version)));
+    node.applyEntry(new LogEntry(0, 0, 0, new Command.Initialize("", 3, RELEASE_0_3)));
+    ReplayingNode restarted = new ReplayingNode();
+    restarted.restoreSnapshot(node.takeSnapshot());
+
+    assertThat(restarted.getImage().views().values())
+        .extracting(ViewGeneration::hasUnlimitedSteps)
+        .containsOnly(version == RELEASE_0_3);
   }
 
   /** A node that loaded a snapshot of release 0.1.0 has no epoch for the same recovery. */

@@ -327,7 +327,7 @@ final class GenerationIndex {
     } else {
       compilingCount++;
       compiler.compile(
-          generation.definition(),
+          generation,
           (transform, failure) -> {
             compilingCount--;
             changes.add(() -> finishCompilation(generation.id(), transform, failure));

@@ -1,7 +1,7 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.transform.ViewTransform;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -10,5 +10,5 @@ import org.jspecify.annotations.Nullable;
 public interface TransformCompiler {
   /** Calls {@code onDone} on the protocol loop, never inline, with the transform or the failure. */
   void compile(
-      ViewDefinition view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone);
+      ViewGeneration view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone);
 }

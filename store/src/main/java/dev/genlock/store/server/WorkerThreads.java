@@ -1,8 +1,8 @@
 package dev.genlock.store.server;
 
-import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
@@ -56,18 +56,22 @@ final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseabl
 
   @Override
   public void compile(
-      ViewDefinition view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone) {
+      ViewGeneration view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone) {
     compilingCount++;
     compilerThreads.execute(
         () -> {
           try {
-            ViewTransform transform = ViewTransform.compile(view);
+            ViewTransform transform =
+                ViewTransform.compile(view.definition(), view.hasUnlimitedSteps());
             finishCompilation(() -> onDone.accept(transform, null));
           } catch (RuntimeException e) {
             GenlockException failure =
                 new GenlockException(
                     ErrorCode.INTERNAL,
-                    "a store node cannot compile view " + view.name() + ": " + e.getMessage(),
+                    "a store node cannot compile view "
+                        + view.definition().name()
+                        + ": "
+                        + e.getMessage(),
                     e);
             finishCompilation(() -> onDone.accept(null, failure));
           }

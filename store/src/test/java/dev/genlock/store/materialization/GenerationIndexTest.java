@@ -41,7 +41,11 @@ class GenerationIndexTest {
       new GenerationIndex(
           loop,
           (view, onDone) ->
-              compilations.add(() -> onDone.accept(ViewTransform.compile(view), null)),
+              compilations.add(
+                  () ->
+                      onDone.accept(
+                          ViewTransform.compile(view.definition(), view.hasUnlimitedSteps()),
+                          null)),
           () -> notificationCount++);
   private ClusterImage image = ClusterImage.EMPTY;
 

@@ -109,7 +109,11 @@ final class ShardFixture implements AutoCloseable {
   ShardFixture() {
     GenerationIndex generations =
         new GenerationIndex(
-            loop, (view, onDone) -> onDone.accept(ViewTransform.compile(view), null), () -> {});
+            loop,
+            (view, onDone) ->
+                onDone.accept(
+                    ViewTransform.compile(view.definition(), view.hasUnlimitedSteps()), null),
+            () -> {});
     WorkerPool workers =
         (task, onDone) ->
             workerJobs.add(

@@ -203,7 +203,10 @@ public final class RestoreManager {
           editor, source.id(), request.copiedVersions().get(editor.getSourceName(source.id())));
     }
 
-    for (ViewGeneration view : backup.image().views().values()) {
+    boolean hasUnlimitedSteps =
+        backup.image().clusterVersion() == ClusterVersion.UNVERSIONED && hasRelease3Rules(editor);
+    for (ViewGeneration saved : backup.image().views().values()) {
+      ViewGeneration view = hasUnlimitedSteps ? saved.withUnlimitedSteps() : saved;
       editor.image.views.put(
           view.state().isMaintained()
               ? view.withState(GenerationState.BACKFILLING, editor.image.getNextEpoch())
