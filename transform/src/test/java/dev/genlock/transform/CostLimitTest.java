@@ -1,6 +1,5 @@
 package dev.genlock.transform;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.transform.TransformFixture.VALUES;
 import static dev.genlock.transform.TransformFixture.apply;
 import static dev.genlock.transform.TransformFixture.compile;
@@ -25,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** This module's tests run with the smallest heap of a store node, 128 MiB. */
 class CostLimitTest {
