@@ -8,7 +8,7 @@
 
 **Fix.** A requested reshard has the limit of other requested work, 90%, at which the nodes already cancel a reshard. Automatic reshards keep 80%.
 
-**Test.** `ReshardPlanningTest.nearlyFullClusterReshardsAfterItHasDoubled`.
+**Test.** `ReshardPlanningTest.nearlyFullClusterReshardsAfterItHasDoubled`. On real processes, a keyspace that filled 85% of three nodes was resharded on six.
 
 **Cost.** Loads and backfills can be refused while such a reshard runs.
 

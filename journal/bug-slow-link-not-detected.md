@@ -9,7 +9,7 @@
 **Fix.** A node reports the one peer whose shortest round trip in 3 s is over 100 ms and three times that of any other. If both ends name each other, the one with the greater id is a slow node, under the existing rules and limits.
 Both keep probing the link, so the exclusion lasts as long as the fault. It needs cluster version 3.
 
-**Tests.** `LastingFaultTest.writesRecoverFromOneSlowLink` and `endOfASlowLinkIsNamedAndStaysExcludedUntilTheLinkRecovers`; `SlowNodeTest.slowLinkCountsOnlyIfBothEndsReportIt`.
+**Tests.** `LastingFaultTest.writesRecoverFromOneSlowLink` and `endOfASlowLinkIsNamedAndStaysExcludedUntilTheLinkRecovers`; `SlowNodeTest.slowLinkCountsOnlyIfBothEndsReportIt`. It was not run on real processes.
 
 **Cost.** A healthy replica is given up while the link is slow, and readmitted if a shard needs it. One more cause and field in `SlowNode`.
 

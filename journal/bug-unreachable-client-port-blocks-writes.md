@@ -13,5 +13,6 @@ A proxied request can be lost, late or repeated, as a direct one already could. 
 **Rejected.** A client's report to the registry would let one badly connected client evict healthy nodes.
 
 **Tests.** `LastingFaultTest.writesAvoidANodeWhoseClientPortIsBlocked` and the two tests after it. `LastingCut` now checks writes under this cut too, and `RoleMatrixTest` the roles.
+On real processes with that port's packets dropped, the first write took 3.5 s and later ones about 0.06 s, and a backup had every row.
 
 **Cost.** One request and two peer messages. The detour begins after a write's timeout of 5 s and a ping's of 3 s, with the next attempt, or at once if the port refuses connections.
