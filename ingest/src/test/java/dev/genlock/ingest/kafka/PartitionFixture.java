@@ -1,0 +1,239 @@
+package dev.genlock.ingest.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.json.JsonCodec;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.RecordFormat;
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import dev.genlock.protocol.serving.ClientReply.StoredTimes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
+
+/** A partition, the classes of an ingest node that order its records, and a store in memory. */
+final class PartitionFixture {
+  private static final long CLUSTER_MICROS = 1_900_000_000_000_000L;
+  private static final SourceDefinition SOURCE =
+      new SourceDefinition(
+          "stats",
+          List.of(new EntityDefinition("store", "id", ValueType.STRING)),
+          "time",
+          null,
+          List.of(ColumnDefinition.of("value", ValueType.INT64)),
+          InitialLoad.REQUIRED,
+          null,
+          null,
+          null);
+  private static final IngestSettings SETTINGS =
+      new IngestSettings(
+          new GenerationName("stats", 1),
+          null,
+          "kafka",
+          "stats",
+          null,
+          100,
+          Map.of("bootstrap.servers", "unused"),
+          RecordFormat.JSON,
+          null,
+          null,
+          null,
+          MissingRevisionPolicy.STOP);
+  private static final Comparator<byte[]> ROW_ORDER =
+      Comparator.<byte[]>comparingLong(row -> RowHeader.getEventTimeMicros(row, 0))
+          .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row, 0))
+          .thenComparing(Arrays::compareUnsigned);
+
+  /** A row whose value is its offset or, without {@code eventMicros}, a record without a value. */
+  record LogRecord(
+      String key, long timestampMillis, @Nullable Long eventMicros, @Nullable Long createdMicros) {
+    boolean isDelete() {
+      return eventMicros == null;
+    }
+
+    long getTimeMicros() {
+      return eventMicros == null ? timestampMillis * 1000 : eventMicros;
+    }
+  }
+
+  private final boolean forgetsRecords;
+  private final SourceRowEncoder encoder = new SourceRowEncoder(SOURCE);
+  private final List<LogRecord> log = new ArrayList<>();
+  private final Map<ByteBuffer, byte[]> storedRows = new HashMap<>();
+  private final List<CreatedTimeBase> otherWriterBases = new ArrayList<>();
+  private final List<CreatedTimeBase> checkpointBases = new ArrayList<>();
+  private int startOffset;
+  private int checkpointOffset;
+  private PartitionCursor cursor;
+  private DeleteOrderTracker deleteOrder;
+  private RecordDecoder decoder;
+
+  /** With {@code forgetsRecords}, the node caches no record and reads none again at a restart. */
+  PartitionFixture(boolean forgetsRecords) {
+    this.forgetsRecords = forgetsRecords;
+    restartNode();
+  }
+
+  List<LogRecord> getLog() {
+    return log;
+  }
+
+  int getCheckpointOffset() {
+    return checkpointOffset;
+  }
+
+  /** Saves up to {@code recordCount} records, and returns the next offset. */
+  int copyBatch(int recordCount) {
+    RowBatch batch = new RowBatch(5);
+    int endOffset = (int) Math.min(log.size(), cursor.getNextOffset() + recordCount);
+    for (int offset = (int) cursor.getNextOffset(); offset < endOffset; offset++) {
+      ConsumerRecord<byte[], byte[]> record = createRecord(offset);
+      long createdMicros = cursor.assignCreatedMicros(offset, record.timestamp(), CLUSTER_MICROS);
+      decoder.appendRow(batch, record, decoder.parseRecord(record), createdMicros, CLUSTER_MICROS);
+      cursor.advanceTo(offset + 1L);
+    }
+    List<RowBatch.UnorderedDelete> deletes = batch.getUnorderedDeletes();
+    writeBatch(batch);
+    for (RowBatch.UnorderedDelete delete : deletes) {
+      StoredTimes stored = readStoredTimes(delete.key());
+      decoder.reorderDelete(
+          batch,
+          delete,
+          new DeleteOrderTracker.RowTimes(stored.eventMicros(), stored.createdMicros()));
+    }
+    writeBatch(batch);
+    return endOffset;
+  }
+
+  void saveCheckpoint() {
+    checkpointOffset = (int) cursor.getNextOffset();
+    checkpointBases.clear();
+    checkpointBases.addAll(cursor.getBases());
+    Map.of(CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros())
+        .forEach(
+            (kind, value) ->
+                checkpointBases.add(
+                    new CheckpointMarker(kind, "p", checkpointOffset, value).encodeBase()));
+  }
+
+  void startNewWriter(int offset) {
+    otherWriterBases.addAll(checkpointBases);
+    checkpointBases.clear();
+    startOffset = offset;
+    checkpointOffset = offset;
+    restartNode();
+  }
+
+  void restartNode() {
+    List<CreatedTimeBase> bases = new ArrayList<>(otherWriterBases);
+    bases.addAll(checkpointBases);
+    cursor = new PartitionCursor("p", checkpointOffset, bases);
+    deleteOrder = new DeleteOrderTracker();
+    CheckpointMarker.decodeMarkers(bases, CheckpointMarker.Kind.MAX_EVENT_TIME)
+        .forEach(marker -> deleteOrder.markEvicted(marker.value()));
+    decoder =
+        new RecordDecoder(
+            new SourceGeneration(5, 1, "", SOURCE, 1, List.of(), Map.of()),
+            SETTINGS,
+            null,
+            deleteOrder);
+    for (int offset = startOffset; offset < checkpointOffset && !forgetsRecords; offset++) {
+      ConsumerRecord<byte[], byte[]> record = createRecord(offset);
+      decoder.observeSavedRow(record, decoder.parseRecord(record), CLUSTER_MICROS);
+    }
+  }
+
+  /** Saves the value -1, as another client would. */
+  void pushAtStoredEventTime(String key, long createdMicros) {
+    long eventMicros = Math.max(0, readStoredTimes(encodeKey(key)).eventMicros());
+    pushRow(
+        Map.of("id", key, "time", Timestamps.toInstant(eventMicros), "value", -1), createdMicros);
+  }
+
+  void pushRow(Map<String, Object> fields, long createdMicros) {
+    int length = encoder.encodeRow(fields, createdMicros);
+    saveRow(encoder.encodeKey(fields), Arrays.copyOf(encoder.getOutput(), length));
+  }
+
+  Map<String, Long> readValues() {
+    Map<String, Long> values = new HashMap<>();
+    for (LogRecord record : log) {
+      byte[] row = storedRows.get(ByteBuffer.wrap(encodeKey(record.key())));
+      if (row != null && !RowHeader.isTombstone(row, 0)) {
+        values.put(record.key(), LittleEndian.getLong(row, row.length - Long.BYTES));
+      }
+    }
+    return values;
+  }
+
+  private byte[] encodeKey(String key) {
+    return encoder.encodeKey(Map.of("id", key));
+  }
+
+  private StoredTimes readStoredTimes(byte[] key) {
+    byte[] row = storedRows.get(ByteBuffer.wrap(key));
+    return row == null
+        ? StoredTimes.ABSENT
+        : new StoredTimes(
+            RowHeader.getEventTimeMicros(row, 0), RowHeader.getCreatedTimeMicros(row, 0));
+  }
+
+  private void writeBatch(RowBatch batch) {
+    for (byte[] block : batch.encodeBlocks()) {
+      RowBlockReader reader = new RowBlockReader(block, 0, block.length);
+      while (reader.next()) {
+        saveRow(
+            Arrays.copyOfRange(
+                block, reader.getKeyOffset(), reader.getKeyOffset() + reader.getKeyLength()),
+            Arrays.copyOfRange(block, reader.getRowOffset(), reader.getEndOffset()));
+      }
+    }
+    batch.clear();
+  }
+
+  private void saveRow(byte[] key, byte[] row) {
+    storedRows.merge(ByteBuffer.wrap(key), row, BinaryOperator.maxBy(ROW_ORDER));
+  }
+
+  private ConsumerRecord<byte[], byte[]> createRecord(int offset) {
+    LogRecord record = log.get(offset);
+    Map<String, Object> fields = new HashMap<>(Map.of("id", record.key(), "value", offset));
+    fields.put("time", Timestamps.toInstant(record.getTimeMicros()).toString());
+    if (record.createdMicros() != null) {
+      fields.put("_created_time", Timestamps.toInstant(record.createdMicros()).toString());
+    }
+    return new ConsumerRecord<>(
+        "stats",
+        0,
+        offset,
+        record.timestampMillis(),
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        record.key().getBytes(UTF_8),
+        record.isDelete() ? null : JsonCodec.getMapper().writeValueAsBytes(fields),
+        new RecordHeaders(),
+        Optional.empty());
+  }
+}

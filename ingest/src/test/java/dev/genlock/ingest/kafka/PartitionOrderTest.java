@@ -1,0 +1,125 @@
+package dev.genlock.ingest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.ingest.kafka.PartitionFixture.LogRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Compares the rows that a partition's records leave with a model that applies them in order. */
+class PartitionOrderTest {
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 1000);
+  private static final long MILLIS = 1_800_000_000_000L;
+  private static final long MICROS = MILLIS * 1000;
+  private static final List<String> KEYS = List.of("a", "b", "without_created_time");
+
+  @Test
+  @ExpectedToFail("row-with-created-time-survives-delete")
+  void offsetOrdersDeletesAcrossRestartsAndReplays() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      checkSeed(seed, false);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("restart-separates-delete-from-row")
+  void offsetOrdersDeletesIfOnlyTheStoreHasTheEarlierRecords() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      checkSeed(seed, true);
+    }
+  }
+
+  private static void checkSeed(int seed, boolean forgetsRecords) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    PartitionFixture partition = new PartitionFixture(forgetsRecords);
+    List<LogRecord> log = partition.getLog();
+    while (log.size() < 24) {
+      LogRecord record = generateRecord(random, log.size());
+      if (!forgetsRecords || !isSecondRowAfterDelete(log, record)) {
+        log.add(record);
+      }
+    }
+    int savedCount = 0;
+    while (savedCount < log.size()) {
+      savedCount = Math.max(savedCount, partition.copyBatch(1 + random.nextInt(4)));
+      assertThat(partition.readValues())
+          .as("seed %d after %s", seed, log.subList(0, savedCount))
+          .isEqualTo(computeValues(log.subList(0, savedCount)));
+      if (random.nextBoolean()) {
+        partition.saveCheckpoint();
+      }
+      switch (random.nextInt(12)) {
+        case 0, 1, 2, 3 -> partition.restartNode();
+        case 4 -> partition.startNewWriter(random.nextInt(partition.getCheckpointOffset() + 1));
+        default -> {}
+      }
+    }
+    KEYS.forEach(key -> partition.pushAtStoredEventTime(key, MICROS + 60_000_000));
+    Map<String, Long> expected = partition.readValues();
+    partition.startNewWriter(0);
+    for (int count = 0; count < log.size(); count++) {
+      partition.copyBatch(1);
+      assertThat(partition.readValues()).as("replay of seed %d", seed).isEqualTo(expected);
+    }
+  }
+
+  /** No two rows have the same created time, as their order would be that of their bytes. */
+  private static LogRecord generateRecord(Random random, int offset) {
+    String key = KEYS.get(random.nextInt(KEYS.size()));
+    long millis = MILLIS + offset / 12 + (random.nextInt(6) == 0 ? 1 : 0);
+    if (random.nextInt(3) == 0) {
+      return new LogRecord(key, millis, null, null);
+    }
+    long createdMicros =
+        millis * 1000 + List.of(-5000, 0, 100, 900, 5000).get(random.nextInt(5)) + offset;
+    return new LogRecord(
+        key,
+        millis + (random.nextInt(30) == 0 ? 20_000 : 0),
+        millis * 1000 + 300L * random.nextInt(3),
+        key.equals(KEYS.getLast()) ? null : createdMicros);
+  }
+
+  private static boolean isSecondRowAfterDelete(List<LogRecord> log, LogRecord row) {
+    boolean hasRow = false;
+    for (LogRecord earlier : log.reversed()) {
+      if (row.createdMicros() != null && earlier.key().equals(row.key())) {
+        if (earlier.isDelete() && earlier.timestampMillis() == row.getTimeMicros() / 1000) {
+          return hasRow;
+        }
+        hasRow |= earlier.getTimeMicros() / 1000 == row.getTimeMicros() / 1000;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the offset of each key's served row. */
+  private static Map<String, Long> computeValues(List<LogRecord> log) {
+    Map<String, Long> values = new HashMap<>();
+    Map<String, Long> eventTimes = new HashMap<>();
+    Map<String, @Nullable Long> createdTimes = new HashMap<>();
+    for (int offset = 0; offset < log.size(); offset++) {
+      LogRecord record = log.get(offset);
+      long eventMicros = eventTimes.getOrDefault(record.key(), 0L);
+      Long servedMicros = createdTimes.get(record.key());
+      Long createdMicros = record.createdMicros();
+      if (record.isDelete()) {
+        if (record.timestampMillis() >= eventMicros / 1000) {
+          values.remove(record.key());
+          createdTimes.remove(record.key());
+        }
+      } else if (record.getTimeMicros() > eventMicros
+          || (record.getTimeMicros() == eventMicros
+              && (servedMicros == null || createdMicros == null || createdMicros > servedMicros))) {
+        values.put(record.key(), (long) offset);
+        createdTimes.put(record.key(), createdMicros);
+      }
+      eventTimes.merge(record.key(), record.getTimeMicros(), Math::max);
+    }
+    return values;
+  }
+}
