@@ -32,4 +32,4 @@ Checked by reading the sources of `kafka-clients` 4.4.0 and of `confluentinc/sch
 | They refer to the schema's own file | `ProtobufSchema.effectiveFile` | [No; fixed](bug-protobuf-public-import-rejects-records.md) |
 | A decimal has its digits in field 1 and its scale in field 3 | `decimal.proto` | Yes |
 | An Avro payload has Avro's binary encoding | `AbstractKafkaAvroSerializer` | Except for a top-level `bytes` schema, which is neither a row nor a key type |
-| The payload holds the field's value | `SchemaString.ruleSet` | [Not under a rule; open](bug-schema-rules-ignored.md) |
+| The payload holds the field's value | `SchemaString.ruleSet` | [Not under a rule; refused](bug-schema-rules-ignored.md) |

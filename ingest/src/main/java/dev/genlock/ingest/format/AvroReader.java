@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads Avro's binary encoding under the writer's schema, and skips the unselected fields. */
 final class AvroReader implements PayloadReader {
   private final Schema schema;
+  private final SchemaRules rules;
   private final Predicate<String> fieldSelector;
   private @Nullable BinaryDecoder previousDecoder;
 
@@ -39,6 +40,7 @@ final class AvroReader implements PayloadReader {
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     registered.references().values().forEach(parser::parse);
     schema = parser.parse(registered.text());
+    rules = registered.rules();
     this.fieldSelector = fieldSelector;
   }
 
@@ -62,6 +64,13 @@ final class AvroReader implements PayloadReader {
     for (Schema.Field field : record.getFields()) {
       try {
         if (fieldSelector.test(field.name())) {
+          rules.checkField(
+              record.getFullName(),
+              field.name(),
+              () ->
+                  field.getObjectProp(SchemaRules.TAGS_PROPERTY) instanceof List<?> tags
+                      ? tags
+                      : List.of());
           values.put(field.name(), readValue(field.schema(), decoder));
         } else {
           GenericDatumReader.skip(field.schema(), decoder);

@@ -16,17 +16,23 @@ import com.squareup.wire.schema.internal.parser.EnumElement;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.OneOfElement;
+import com.squareup.wire.schema.internal.parser.OptionElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns {@code .proto} text into descriptors. It drops options and tolerates unknown types, because
- * a registry omits common imports, and only the selected fields need to be understood.
+ * Turns {@code .proto} text into descriptors. It keeps no option but the fields' tags, and
+ * tolerates unknown types, because a registry omits common imports, and only the selected fields
+ * need to be understood.
  */
 final class ProtobufDescriptors {
   private static final Map<String, String> IMPLICIT_FILES =
@@ -58,16 +64,14 @@ final class ProtobufDescriptors {
           """);
 
   private final Map<String, FileDescriptor> files = new LinkedHashMap<>();
+  private final Map<String, List<String>> tagsByField = new HashMap<>();
 
-  private ProtobufDescriptors() {}
-
-  static FileDescriptor buildDescriptor(RegisteredSchema schema) {
-    ProtobufDescriptors descriptors = new ProtobufDescriptors();
-    descriptors.files.put("google/protobuf/timestamp.proto", TimestampProto.getDescriptor());
-    descriptors.files.put("google/protobuf/wrappers.proto", WrappersProto.getDescriptor());
-    IMPLICIT_FILES.forEach(descriptors::addFile);
-    schema.references().forEach(descriptors::addFile);
-    return descriptors.addFile("schema", schema.text());
+  FileDescriptor buildDescriptor(RegisteredSchema schema) {
+    files.put("google/protobuf/timestamp.proto", TimestampProto.getDescriptor());
+    files.put("google/protobuf/wrappers.proto", WrappersProto.getDescriptor());
+    IMPLICIT_FILES.forEach(this::addFile);
+    schema.references().forEach(this::addFile);
+    return addFile("schema", schema.text());
   }
 
   private FileDescriptor addFile(String name, String text) {
@@ -86,6 +90,7 @@ final class ProtobufDescriptors {
     for (TypeElement type : parsed.getTypes()) {
       if (type instanceof MessageElement message) {
         file.addMessageType(convertMessage(message));
+        collectTags(file.getPackage().isEmpty() ? "" : file.getPackage() + ".", message);
       } else if (type instanceof EnumElement enumeration) {
         file.addEnumType(convertEnum(enumeration));
       }
@@ -102,6 +107,40 @@ final class ProtobufDescriptors {
     } catch (DescriptorValidationException error) {
       throw new IllegalArgumentException(error.getMessage(), error);
     }
+  }
+
+  List<String> getTags(String fullFieldName) {
+    return tagsByField.getOrDefault(fullFieldName, List.of());
+  }
+
+  private void collectTags(String parentPrefix, MessageElement message) {
+    String prefix = parentPrefix + message.getName() + ".";
+    Stream.concat(
+            message.getFields().stream(),
+            message.getOneOfs().stream().flatMap(oneOf -> oneOf.getFields().stream()))
+        .forEach(
+            field ->
+                tagsByField.put(
+                    prefix + field.getName(), findTags("", field.getOptions()).toList()));
+    for (TypeElement type : message.getNestedTypes()) {
+      if (type instanceof MessageElement nested) {
+        collectTags(prefix, nested);
+      }
+    }
+  }
+
+  /** {@code value} is a part of an option, in any of its spellings, and {@code path} its name. */
+  private static Stream<String> findTags(String path, @Nullable Object value) {
+    return switch (value) {
+      case OptionElement option -> findTags(path + "." + option.getName(), option.getValue());
+      case OptionElement.OptionPrimitive primitive -> findTags(path, primitive.getValue());
+      case List<?> elements -> elements.stream().flatMap(element -> findTags(path, element));
+      case Map<?, ?> fields ->
+          fields.entrySet().stream()
+              .flatMap(field -> findTags(path + "." + field.getKey(), field.getValue()));
+      case String tag when path.endsWith(".confluent.field_meta.tags") -> Stream.of(tag);
+      case null, default -> Stream.empty();
+    };
   }
 
   private static DescriptorProto convertMessage(MessageElement element) {

@@ -28,11 +28,14 @@ final class ProtobufReader implements PayloadReader {
   /** Keeps a damaged scale from being expanded to its digits. */
   private static final int MAX_DECIMAL_SCALE = 1000;
 
+  private final ProtobufDescriptors descriptors = new ProtobufDescriptors();
+  private final SchemaRules rules;
   private final FileDescriptor file;
   private final Predicate<String> fieldSelector;
 
   ProtobufReader(RegisteredSchema schema, Predicate<String> fieldSelector) {
-    FileDescriptor own = ProtobufDescriptors.buildDescriptor(schema);
+    rules = schema.rules();
+    FileDescriptor own = descriptors.buildDescriptor(schema);
     // The message indexes of a schema that only re-exports one file refer to that file.
     file =
         own.getMessageTypes().isEmpty() && own.getPublicDependencies().size() == 1
@@ -49,6 +52,8 @@ final class ProtobufReader implements PayloadReader {
     Map<String, @Nullable Object> values = new HashMap<>();
     for (FieldDescriptor field : type.getFields()) {
       if (fieldSelector.test(field.getName())) {
+        rules.checkField(
+            type.getFullName(), field.getName(), () -> descriptors.getTags(field.getFullName()));
         try {
           values.put(field.getName(), getValue(message, field));
         } catch (GenlockException error) {

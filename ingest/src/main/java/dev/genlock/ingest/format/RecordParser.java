@@ -7,7 +7,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -132,9 +131,7 @@ public final class RecordParser {
       return switch (schema.format()) {
         case AVRO -> new AvroReader(schema, this::selectField);
         case PROTOBUF -> new ProtobufReader(schema, this::selectField);
-        case JSON ->
-            (bytes, offset) ->
-                readJson(Arrays.copyOfRange(bytes, offset, bytes.length), Object.class);
+        case JSON -> new JsonSchemaReader(schema, this::selectField);
       };
     } catch (RuntimeException error) {
       throw new SchemaRegistryException(
@@ -145,7 +142,7 @@ public final class RecordParser {
   private static @Nullable Object readPayload(CachedSchema schema, byte[] bytes) {
     try {
       return schema.reader().readPayload(bytes, HEADER_SIZE);
-    } catch (GenlockException error) {
+    } catch (GenlockException | SchemaRegistryException error) {
       throw error;
     } catch (IOException | RuntimeException | StackOverflowError error) {
       // Avro skips a recursive field recursively, and the libraries throw many kinds of exception.

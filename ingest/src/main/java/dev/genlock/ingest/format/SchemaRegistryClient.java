@@ -89,7 +89,8 @@ public final class SchemaRegistryClient implements AutoCloseable {
     String type = schema.path("schemaType").asString("");
     for (RecordFormat format : RecordFormat.values()) {
       if (format.name().equals(type.isEmpty() ? "AVRO" : type)) {
-        return new RegisteredSchema(format, schema.path("schema").asString(), references);
+        return new RegisteredSchema(
+            format, schema.path("schema").asString(), references, new SchemaRules(id, schema));
       }
     }
     throw createException(path, "unknown schemaType " + type, false, null);

@@ -38,7 +38,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordParserTest {
   private static final String AVRO_ENUM =
@@ -410,7 +411,6 @@ class RecordParserTest {
   }
 
   @Test
-  @ExpectedToFail("schema-rules-ignored")
   void encryptedFieldIsNotReadAsItsCiphertext() {
     String schema =
         "{'type':'record','name':'R','fields':[{'name':'kind','type':'string','confluent:tags':['PII']}]}";
@@ -434,5 +434,85 @@ class RecordParserTest {
     assertThatThrownBy(
             () -> createParser(RecordFormat.AVRO).parseValue(frame(9, new byte[] {2, 'x'})))
         .isInstanceOf(SchemaRegistryException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | PROTOBUF | message R { optional string id = 1 [(confluent.field_meta).tags = 'PII']; } | {}
+          true  | PROTOBUF | package p; message R { oneof o { string id = 1 [(confluent.field_meta) = {tags: ['A', 'PII']}]; } } | {}
+          true  | PROTOBUF | message R { optional string id = 1 [(.confluent.field_meta) = {tags: 'PII'}]; } | {}
+          false | PROTOBUF | message R { optional string id = 1 [(confluent.field_meta) = {doc: 'PII', tags: 'A'}]; } | {}
+          false | PROTOBUF | message R { optional string id = 1; optional string ssn = 2 [(confluent.field_meta).tags = 'PII']; } | {}
+          true  | PROTOBUF | package p; message R { optional string id = 1; } | {'p.R.id':['PII']}
+          true  | AVRO | {'type':'record','name':'p.R','fields':[{'name':'id','type':'string'}]} | {'**.i?':['PII']}
+          false | AVRO | {'type':'record','name':'p.R','fields':[{'name':'id','type':'string'}]} | {'*.id':['PII'],'**':['A']}
+          false | AVRO | {'type':'record','name':'R','fields':[{'name':'id','type':'string'},{'name':'ssn','type':'null','confluent:tags':['PII']}]} | {}
+          true  | JSON | {'properties':{'id':{'confluent:tags':['PII']}}} | {}
+          true  | JSON | {'allOf':[{'$ref':'#/$defs/r'}],'$defs':{'r':{'properties':{'id':{'confluent:tags':['PII']}}}}} | {}
+          true  | JSON | {'$ref':'#r','$defs':{'r':{'$anchor':'r','properties':{'id':{'confluent:tags':['PII']}}}}} | {}
+          true  | JSON | {'properties':{'id':{}}} | {'$.id':['PII']}
+          false | JSON | {'$ref':'#','properties':{'owner':{'properties':{'id':{'confluent:tags':['PII']}}}}} | {}
+          """)
+  void fieldRuleStopsOnlyTheReadOfItsFields(
+      boolean isRefused, RecordFormat format, String schema, String tags) {
+    String rules =
+        "{'domainRules':[{'name':'r','mode':'WRITEREAD','type':'ENCRYPT','tags':['PII']}]}";
+    checkRules(isRefused, format, schema, tags, rules);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | encodingRules  | 'kind':'TRANSFORM','mode':'WRITEREAD','type':'ENCRYPT_PAYLOAD'
+          true  | domainRules    | 'kind':'TRANSFORM','mode':'READ','type':'CEL_FIELD'
+          true  | domainRules    | 'kind':'TRANSFORM','mode':'READ','type':'CEL','tags':['A']
+          false | domainRules    | 'kind':'TRANSFORM','mode':'READ','type':'CEL','disabled':true
+          false | domainRules    | 'kind':'TRANSFORM','mode':'WRITE','type':'CEL_FIELD'
+          false | domainRules    | 'kind':'CONDITION','mode':'WRITEREAD','type':'CEL'
+          false | migrationRules | 'kind':'TRANSFORM','mode':'UPGRADE','type':'JSONATA'
+          """)
+  void ruleStopsTheReadOnlyIfItTransformsOnRead(boolean isRefused, String phase, String rule) {
+    checkRules(
+        isRefused,
+        RecordFormat.JSON,
+        "{}",
+        "{}",
+        "{'%s':[{'name':'r',%s}]}".formatted(phase, rule));
+  }
+
+  private void checkRules(
+      boolean isRefused, RecordFormat format, String schema, String tags, String rules) {
+    replies.put(
+        "/schemas/ids/9",
+        Map.of(
+            "schemaType", format.name(),
+            "schema", schema.replace('\'', '"'),
+            "metadata", Map.of("tags", JsonCodec.getMapper().readTree(tags.replace('\'', '"'))),
+            "ruleSet", JsonCodec.getMapper().readTree(rules.replace('\'', '"'))));
+    byte[] value =
+        frame(
+            9,
+            switch (format) {
+              case AVRO -> new byte[] {2, 'a'};
+              case PROTOBUF -> new byte[] {0, 10, 1, 'a'};
+              case JSON -> "{\"id\": \"a\"}".getBytes(UTF_8);
+            });
+    RecordParser parser = createParser(format);
+
+    if (isRefused) {
+      assertThatThrownBy(() -> parser.parseValue(value))
+          .isInstanceOfSatisfying(
+              SchemaRegistryException.class, error -> assertThat(error.isRetryable()).isFalse())
+          .hasMessageContaining("rule \"r\" of schema 9");
+    } else {
+      assertThat(parser.parseValue(value)).isEqualTo(Map.of("id", "a"));
+    }
   }
 }
