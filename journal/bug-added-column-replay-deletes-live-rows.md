@@ -19,3 +19,5 @@ replaced, because it asserted the fault.
 
 **Cost.** One read for each such delete, and its batch waits for the earlier writes; not measured. The lookup needs cluster version 3, and before that
 such a delete is lost as in 0.2.0. Rows with their own `_created_time` are ordered against it by that time, as for equal event times.
+
+[One rule](kafka-ordering.md#deletes-within-a-millisecond) has since replaced this fix, and `PartitionOrderTest` its unit tests.

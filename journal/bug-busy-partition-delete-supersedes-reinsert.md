@@ -11,3 +11,5 @@
 **Test.** `RecordDecoderTest.lastRowSupersedesADeleteWhoseCreatedTimeWasRaised`.
 
 **Cost.** Deletes take entries of the node's bounded cache.
+
+[One rule](kafka-ordering.md#deletes-within-a-millisecond) has since replaced this fix, and `PartitionOrderTest` its unit tests.

@@ -25,3 +25,5 @@ three records of one key and millisecond.
 | Cut all event times to milliseconds | It changes stored times, and the order of rows |
 | Read the stored row's time | A writer's token cannot read one key, and stores of 0.2.0 would not know a new request |
 | A delete that the store compares by milliseconds | The order of rows is then not transitive, so writes no longer commute |
+
+[One rule](kafka-ordering.md#deletes-within-a-millisecond) has since replaced this fix, and `PartitionOrderTest` its unit tests.

@@ -11,4 +11,4 @@ offsets, are reported as skipped. A resumed node counts those of the last 1,000 
 
 **Test.** `KafkaRecordLossEndToEndTest.sustainedRejectionIsAGapDespiteValidRecordsAndARestart`.
 
-**Cost.** Such a gap needs a replace load. A restart forgets the rejections before the last 1,000 offsets.
+**Cost.** Such a gap needs a replace load. A restart forgot the rejections before the last 1,000 offsets, [until checkpoints kept them](bug-restart-forgets-sparse-rejections.md).

@@ -11,3 +11,5 @@
 **Test.** `RecordDecoderTest.deleteIsNotRepeatedAtTheTimeOfALaterRowOfItsBatch` and `replayedRowOfALaterBatchSupersedesTheDeleteThatTookItsTime`.
 
 **Cost.** One lookup in a mostly empty set for each row, not measured. In the replay, the key is `NOT_FOUND` between the two batches, and stays so if the node checkpoints and stops exactly there.
+
+[One rule](kafka-ordering.md#deletes-within-a-millisecond) has since replaced this fix, and `PartitionOrderTest` its unit tests.

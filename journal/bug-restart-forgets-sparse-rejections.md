@@ -1,4 +1,4 @@
-# A restart forgets the rejections before the last 1,000 offsets (open)
+# A restart forgets the rejections before the last 1,000 offsets
 
 **Found by** a review of the limits that earlier fixes admitted.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A resumed node rebuilds its count from the last 1,000 offsets only.
 
-**Fix.** None, for lack of time. The checkpoint would need up to 100 offsets and timestamps per partition, which exceeds its limit of 16,384 bases for large topics.
+**Fix.** Checkpoints hold each partition's window as markers, and reread records are no longer counted. The partitions share about 1,000 markers. Beyond its share, a partition drops the rejections
+that are outside the window of its last one, and merges neighbours under their latest timestamp. From cluster version 3 on, a session opens with only its own writer's markers of this kind.
 
-**Test.** `KafkaRecordLossEndToEndTest.rejectionsOfOneHourAreAGapAcrossARestartAfterManyValidRecords`, expected to fail.
+**Test.** `KafkaRecordLossEndToEndTest.rejectionsOfOneHourAreAGapAcrossARestartAfterManyValidRecords` and `rejectionsOfAnotherWriterDoNotCount`, `RejectionWindowTest`.
+
+**Cost.** Larger checkpoints after rejections. Merged markers, and before `cluster upgrade` those of other writers, can make a gap of fewer than 101 rejections in an hour. With over 3,000 partitions, markers beyond the registry's limit are left out.

@@ -1,4 +1,4 @@
-# A restart between a Kafka delete and its row loses the row (open)
+# A restart between a Kafka delete and its row loses the row
 
 **Found by** a review of [the fix of the same loss without a restart](bug-busy-partition-delete-supersedes-reinsert.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** A reread record has no created time, and compaction may have removed the delete.
 
-**Fix.** None yet. The checkpoint's base bounds that time, which covers a delete that is still in the log.
+**Fix.** [A row that follows a delete takes the time of its own offset](kafka-ordering.md#deletes-within-a-millisecond), so it needs only to know of the delete. The reread records tell that, or else the stored tombstone.
 
-**Test.** `RecordDecoderTest.rowSupersedesADeleteThatAnEarlierProcessSaved` is expected to fail.
+**Test.** `PartitionOrderTest`, and `KafkaRecordLossEndToEndTest.offsetOrdersADeleteAndRowsWithCreatedTimesThatOnlyTheStoreHas`.
 
-**Cost.** None.
+**Cost.** One lookup for each row whose own created time precedes a delete that the node no longer remembers. In a replay of such a topic, that is nearly every row.

@@ -1,4 +1,4 @@
-# A Kafka row with its own created time survives the delete after it (open)
+# A Kafka row with its own created time survives the delete after it
 
 **Found by** an independent tester of the Kafka connector.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `DeleteOrderTracker.orderDelete` raises a delete only to the end of its millisecond, and remembers the last row of an event time instead of the winning one.
 
-**Fix.** None was attempted, for lack of time. Without the limit, a replayed delete could supersede a push of that event time.
+**Fix.** [A row's own created time raises the partition's base](kafka-ordering.md#deletes-within-a-millisecond), so every later delete is created after it.
 
-**Test.** `RecordDecoderTest.deleteSupersedesARowThatWasCreatedAfterItsMillisecond` is expected to fail.
+**Test.** `PartitionOrderTest`, and `KafkaRecordLossEndToEndTest.offsetOrdersADeleteAndRowsWithCreatedTimesThatOnlyTheStoreHas`.
 
-**Cost.** None.
+**Cost.** A `_created_time` that is ahead raises the later records of its partition that have none, as a timestamp already did.

@@ -86,6 +86,51 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
+  void offsetOrdersADeleteAndRowsWithCreatedTimesThatOnlyTheStoreHas() throws Exception {
+    createTopic(1, Map.of());
+    sendRecord(now, 1, formatRowWithCreatedTime(1, now.plusSeconds(5)));
+    sendRecord(now, 2, null);
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(2);
+    }
+    deleteRecordsBefore(2);
+    sendRecord(now, 2, formatRowWithCreatedTime(2, now));
+    sendRecord(now, 1, null);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(4);
+    assertThat(List.of(readValue(1), readValue(2))).containsExactly(FeatureStatus.NOT_FOUND, 10.0);
+  }
+
+  private String formatRowWithCreatedTime(int key, Instant createdTime) {
+    return formatRow(key, now, 10).replace("}", ", \"_created_time\": \"" + createdTime + "\"}");
+  }
+
+  @Test
+  void rejectionsOfAnotherWriterDoNotCount() throws Exception {
+    createTopic(1, Map.of());
+    for (int key = 0; key < 100; key++) {
+      sendValue(0, formatRow(key, now, 1).replace("\"" + now + "\"", "" + now.getEpochSecond()));
+    }
+    try (KafkaIngester _ = startIngester(EpochUnit.S)) {
+      waitUntilCaughtUp(100);
+    }
+    try (KafkaIngester _ = KafkaIngester.start(client, createSettings("other", null), meters)) {
+      waitUntil(
+          () ->
+              assertThat(meters.get("genlock.ingest.rejected.records").counter().count())
+                  .isEqualTo(100));
+    }
+    sendValue(0, "not json");
+
+    startIngester(EpochUnit.S);
+
+    waitUntilCaughtUp(101);
+    assertThat(meters.get("genlock.ingest.gaps").counter().count()).isZero();
+  }
+
+  @Test
   void rejectionWithALongOrIllFormedCauseIsCheckpointed() {
     WriterSession session =
         client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka");
@@ -336,7 +381,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("restart-forgets-sparse-rejections")
   void rejectionsOfOneHourAreAGapAcrossARestartAfterManyValidRecords() throws Exception {
     createTopic(1, Map.of());
     for (int round = 1; round <= 2; round++) {

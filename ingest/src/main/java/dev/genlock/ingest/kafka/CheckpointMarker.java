@@ -12,8 +12,6 @@ import java.util.List;
 record CheckpointMarker(Kind kind, String partition, long offset, long value) {
   private static final int KIND_BIT_COUNT = CreatedTimeBase.MARKER_NUMBER_BIT_COUNT;
 
-  static final long MAX_VALUE = Long.MAX_VALUE >> KIND_BIT_COUNT;
-
   enum Kind {
     /** The time in microseconds at which a new writer began to read the offsets before this one. */
     FIRST_START_TIME(1),
@@ -23,10 +21,16 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     LEADER_EPOCH(3),
     /** Rows after the checkpoint may be saved before their bases, as without compaction. */
     UNSAVED_BASES(CreatedTimeBase.UNSAVED_MARKER_NUMBER),
-    /** The record at the offset had this timestamp in milliseconds, too far ahead to be a base. */
+    /** The least or greatest time, in milliseconds, of a range of {@link FutureTimestamps}. */
     FUTURE_TIMESTAMP(5),
-    /** The rejections of the topic that count towards a gap. */
-    REJECTION_COUNT(6),
+    /** The last offset of that range, which begins at the marker's offset. */
+    LAST_FUTURE_OFFSET(13),
+    /** The greatest created time of the records without a value. */
+    MAX_DELETE_TIME(14),
+    /** The greatest created time of the rows with {@code _delete}. */
+    MAX_FLAGGED_DELETE_TIME(15),
+    /** Records of a {@link RejectionWindow}, from the offset on. */
+    REJECTIONS(CreatedTimeBase.REJECTION_MARKER_NUMBER),
     /** The time in microseconds from which a new writer reads every record of the topic. */
     COMPLETE_SINCE(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER);
 

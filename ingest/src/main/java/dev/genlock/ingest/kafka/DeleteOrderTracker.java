@@ -1,133 +1,193 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.ingest.kafka.CheckpointMarker.Kind;
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import dev.genlock.protocol.serving.ClientReply.StoredTimes;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a record without a value, whose timestamp has only milliseconds, by offset among the rows
  * of its key within that millisecond. Not thread-safe.
  *
- * <p>The delete takes the event time of an earlier row, which this tracker or else the store has.
- * It never takes a later time, so no replay removes a row that follows it. See
- * journal/bug-added-column-replay-deletes-live-rows.md.
+ * <p>Such a delete, and each row that follows it in its millisecond, is created at its {@link
+ * DecodedRow#offsetMicros}, which exceeds the created times of all earlier records. So the times of
+ * a stored row tell on which side of the delete it lies, in a replay too, and the entries here are
+ * a cache of the store. See journal/kafka-ordering.md.
  */
 final class DeleteOrderTracker {
+  static final int MAX_BYTES = 16 << 20;
   private static final long MICROS_PER_MILLI = 1000;
-  private static final int MAX_BYTES = 16 << 20;
 
   /** Approximates the heap that the map takes for each key. */
   private static final int ENTRY_BYTES = 180;
 
-  record RowTimes(long eventMicros, long createdMicros) {}
-
-  private final SequencedMap<ByteBuffer, RowTimes> newestRows = new LinkedHashMap<>();
-
   /**
-   * The keys whose entry in {@link #newestRows} is a delete, or a row that was raised above one.
+   * The record of a key that wins so far.
+   *
+   * @param statedMicros the created time before it was raised, or the minimum for a delete
+   * @param isOrdered whether it is a delete, or follows one of its millisecond
    */
-  private final Set<ByteBuffer> orderedKeys = new HashSet<>();
+  private record Winner(
+      long eventMicros, long createdMicros, long statedMicros, boolean isOrdered) {
+    boolean precedesInMillisecond(DecodedRow row) {
+      return createdMicros < row.offsetMicros()
+          && roundDown(eventMicros) == roundDown(row.getEventMicros());
+    }
 
+    boolean supersedesRecord(@Nullable Winner other) {
+      return other == null
+          || eventMicros > other.eventMicros
+          || (eventMicros == other.eventMicros && createdMicros > other.createdMicros);
+    }
+  }
+
+  /** The greatest of some time among all records, and among those that the cache lacks. */
+  private static final class TimeBound {
+    private long maxMicros;
+    private long maxEvictedMicros;
+
+    TimeBound(List<CreatedTimeBase> savedBases, Kind kind) {
+      CheckpointMarker.decodeMarkers(savedBases, kind)
+          .forEach(saved -> addTime(saved.value(), true));
+    }
+
+    void addTime(long timeMicros, boolean isEvicted) {
+      maxMicros = Math.max(maxMicros, timeMicros);
+      if (isEvicted) {
+        maxEvictedMicros = Math.max(maxEvictedMicros, timeMicros);
+      }
+    }
+  }
+
+  private final SequencedMap<ByteBuffer, Winner> winners = new LinkedHashMap<>();
+  private final int maxByteCount;
+  private final TimeBound fractionalEventTimes;
+  private final TimeBound deleteTimes;
+  private final TimeBound flaggedDeleteTimes;
   private long byteCount;
-  private long maxEventMicros;
-  private long maxEvictedMicros = Long.MIN_VALUE;
 
-  /** Returns the times with which a delete of {@code key} is saved. */
-  RowTimes orderDelete(byte[] key, RowTimes times) {
-    RowTimes row = newestRows.get(ByteBuffer.wrap(key));
-    return row == null || !isInRestOfMillisecond(row, times)
-        ? times
-        : new RowTimes(
-            row.eventMicros(),
-            Math.max(
-                times.createdMicros(),
-                Math.min(row.createdMicros(), roundUp(times.eventMicros()))));
+  /** {@code savedBases} include those of other writers, whose records may have left the log. */
+  DeleteOrderTracker(List<CreatedTimeBase> savedBases, int maxByteCount) {
+    this.maxByteCount = maxByteCount;
+    fractionalEventTimes = new TimeBound(savedBases, Kind.MAX_EVENT_TIME);
+    deleteTimes = new TimeBound(savedBases, Kind.MAX_DELETE_TIME);
+    flaggedDeleteTimes = new TimeBound(savedBases, Kind.MAX_FLAGGED_DELETE_TIME);
   }
 
-  /** Returns whether a row that this tracker lacks may supersede a delete of its millisecond. */
-  boolean mayFollowEvictedRow(RowTimes delete) {
-    return delete.eventMicros() < maxEvictedMicros;
-  }
-
-  /** Returns whether {@code stored} precedes {@code delete}, but wins by its microseconds. */
-  static boolean survivesLaterDelete(RowTimes stored, RowTimes delete) {
-    return isInRestOfMillisecond(stored, delete)
-        && stored.eventMicros() > delete.eventMicros()
-        && stored.createdMicros() < delete.createdMicros();
-  }
-
-  /** Notes a record that every later row of its key and event time must supersede. */
-  void observeOrderedRecord(byte[] key, RowTimes times) {
-    RowTimes newest = newestRows.get(ByteBuffer.wrap(key));
-    if (newest == null || times.eventMicros() >= newest.eventMicros()) {
-      putRow(key, times);
-      orderedKeys.add(ByteBuffer.wrap(key));
-    }
+  /** Returns the values that a checkpoint must keep for the whole topic. */
+  Map<Kind, Long> getMarkerValues() {
+    return Map.of(
+        Kind.MAX_EVENT_TIME, fractionalEventTimes.maxMicros,
+        Kind.MAX_DELETE_TIME, deleteTimes.maxMicros,
+        Kind.MAX_FLAGGED_DELETE_TIME, flaggedDeleteTimes.maxMicros);
   }
 
   /**
-   * Returns the created time with which a row is saved. A row's own created time does not show that
-   * it follows a delete, whose created time the partition's base has raised.
+   * Sets the times with which {@code rows} are saved.
+   *
+   * @param store returns the stored times of keys, after all earlier batches are saved
    */
-  long orderRow(byte[] key, RowTimes times) {
-    RowTimes delete =
-        orderedKeys.contains(ByteBuffer.wrap(key)) ? newestRows.get(ByteBuffer.wrap(key)) : null;
-    return delete != null && delete.eventMicros() == times.eventMicros()
-        ? Math.max(times.createdMicros(), delete.createdMicros() + 1)
-        : times.createdMicros();
+  void orderRows(
+      List<DecodedRow> rows, Function<List<ByteBuffer>, Map<ByteBuffer, StoredTimes>> store) {
+    List<ByteBuffer> keys =
+        rows.stream().filter(this::mayFollowEvictedRecord).map(DecodedRow::key).distinct().toList();
+    Map<ByteBuffer, StoredTimes> storedTimes = keys.isEmpty() ? Map.of() : store.apply(keys);
+    rows.forEach(row -> orderRow(row, storedTimes.get(row.key())));
+    evictEntries();
   }
 
-  /** {@code hasCreatedTime} means the row's own field. */
-  void observeRow(byte[] key, RowTimes times, boolean hasCreatedTime) {
-    RowTimes newest = newestRows.get(ByteBuffer.wrap(key));
-    if ((newest == null || times.eventMicros() >= newest.eventMicros())
-        && (hasCreatedTime || hasMicros(times.eventMicros()))) {
-      putRow(key, times);
-    }
+  /** Caches a row that an earlier process saved. Its neighbours may have left the log. */
+  void observeSavedRow(DecodedRow row) {
+    raiseBounds(orderRow(row, null), true);
+    evictEntries();
   }
 
-  /** Notes that rows up to {@code eventMicros} may be saved, although this tracker lacks them. */
-  void markEvicted(long eventMicros) {
-    if (hasMicros(eventMicros)) {
-      maxEvictedMicros = Math.max(maxEvictedMicros, eventMicros);
-    }
+  private boolean mayFollowEvictedRecord(DecodedRow row) {
+    return switch (row.kind()) {
+      case DELETE -> row.getEventMicros() < fractionalEventTimes.maxEvictedMicros;
+      case ROW_WITH_CREATED_TIME ->
+          Math.max(roundDown(row.getEventMicros()), row.getCreatedMicros())
+              <= deleteTimes.maxEvictedMicros;
+      case ROW -> false;
+    };
   }
 
-  /** Returns what the next process must pass to {@link #markEvicted}, or 0. */
-  long getMaxEventMicros() {
-    return Math.max(maxEventMicros, maxEvictedMicros);
+  private Winner orderRow(DecodedRow row, @Nullable StoredTimes stored) {
+    Winner cached = winners.get(row.key());
+    Winner previous = findPredecessor(row, cached, stored);
+    long eventMicros = row.getEventMicros();
+    long statedMicros = row.getCreatedMicros();
+    Winner next;
+    if (row.kind() == DecodedRow.Kind.DELETE) {
+      eventMicros = previous == null ? eventMicros : previous.eventMicros();
+      next = new Winner(eventMicros, row.offsetMicros(), Long.MIN_VALUE, true);
+    } else if (previous != null
+        && previous.isOrdered()
+        && (eventMicros > previous.eventMicros() || statedMicros >= previous.statedMicros())) {
+      next = new Winner(eventMicros, row.offsetMicros(), statedMicros, true);
+    } else {
+      next = new Winner(eventMicros, statedMicros, statedMicros, false);
+    }
+    row.setTimes(next.eventMicros(), next.createdMicros());
+    if (row.kind() != DecodedRow.Kind.DELETE && row.isTombstone()) {
+      flaggedDeleteTimes.addTime(next.createdMicros(), false);
+    }
+    // Every later delete supersedes an unordered row of a whole millisecond without an entry.
+    if (next.supersedesRecord(cached)
+        && (cached != null || next.isOrdered() || eventMicros != roundDown(eventMicros))) {
+      raiseBounds(next, false);
+      if (winners.putLast(row.key(), next) == null) {
+        byteCount += row.key().capacity() + ENTRY_BYTES;
+      }
+    }
+    return next;
   }
 
-  private void putRow(byte[] key, RowTimes times) {
-    if (hasMicros(times.eventMicros())) {
-      maxEventMicros = Math.max(maxEventMicros, times.eventMicros());
+  /** Returns the winner among the earlier records of the key and millisecond of {@code row}. */
+  private @Nullable Winner findPredecessor(
+      DecodedRow row, @Nullable Winner cached, @Nullable StoredTimes stored) {
+    Winner previous = cached != null && cached.precedesInMillisecond(row) ? cached : null;
+    if (stored == null) {
+      return previous;
     }
-    orderedKeys.remove(ByteBuffer.wrap(key));
-    if (newestRows.putLast(ByteBuffer.wrap(key), times) == null) {
-      byteCount += key.length + ENTRY_BYTES;
-    }
-    while (byteCount > MAX_BYTES) {
-      Map.Entry<ByteBuffer, RowTimes> eldest = newestRows.pollFirstEntry();
+    long createdMicros = stored.createdMicros();
+    boolean isDelete =
+        stored.isTombstone()
+            && createdMicros <= deleteTimes.maxEvictedMicros
+            && createdMicros > flaggedDeleteTimes.maxMicros;
+    Winner saved = new Winner(stored.eventMicros(), createdMicros, Long.MIN_VALUE, isDelete);
+    return (isDelete || row.kind() == DecodedRow.Kind.DELETE)
+            && saved.precedesInMillisecond(row)
+            && saved.supersedesRecord(previous)
+        ? saved
+        : previous;
+  }
+
+  private void evictEntries() {
+    while (byteCount > maxByteCount) {
+      Map.Entry<ByteBuffer, Winner> eldest = winners.pollFirstEntry();
       byteCount -= eldest.getKey().capacity() + ENTRY_BYTES;
-      orderedKeys.remove(eldest.getKey());
-      markEvicted(eldest.getValue().eventMicros());
+      raiseBounds(eldest.getValue(), true);
     }
   }
 
-  private static boolean isInRestOfMillisecond(RowTimes row, RowTimes delete) {
-    return row.eventMicros() >= delete.eventMicros()
-        && row.eventMicros() <= roundUp(delete.eventMicros());
+  private void raiseBounds(Winner winner, boolean isEvicted) {
+    if (winner.eventMicros() != roundDown(winner.eventMicros())) {
+      fractionalEventTimes.addTime(winner.eventMicros(), isEvicted);
+    }
+    if (winner.statedMicros() == Long.MIN_VALUE) {
+      deleteTimes.addTime(winner.createdMicros(), isEvicted);
+    }
   }
 
-  private static boolean hasMicros(long timeMicros) {
-    return timeMicros % MICROS_PER_MILLI != 0;
-  }
-
-  /** Returns the last microsecond of the millisecond of {@code timeMicros}. */
-  static long roundUp(long timeMicros) {
-    return timeMicros - Math.floorMod(timeMicros, MICROS_PER_MILLI) + MICROS_PER_MILLI - 1;
+  /** Returns the first microsecond of the millisecond of {@code timeMicros}. */
+  private static long roundDown(long timeMicros) {
+    return timeMicros - Math.floorMod(timeMicros, MICROS_PER_MILLI);
   }
 }

@@ -4,7 +4,10 @@ import dev.genlock.client.bulk.BulkClient;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.serving.ClientReply;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -12,29 +15,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the store for the rows that {@link DeleteOrderTracker} has evicted. */
-record DeleteResolver(BulkClient client, SourceGeneration source, RecordDecoder decoder) {
+record DeleteResolver(BulkClient client, SourceGeneration source) {
   private static final Logger LOG = LoggerFactory.getLogger(DeleteResolver.class);
   private static final int MAX_PENDING_READ_COUNT = 256;
 
-  /**
-   * Appends each of the saved {@code deletes} again that an earlier row has survived. It outlasts
-   * an outage of the store, unless {@code isStopping}.
-   */
-  void appendLostDeletes(
-      RowBatch batch, List<RowBatch.UnorderedDelete> deletes, BooleanSupplier isStopping) {
-    int index = 0;
-    while (index < deletes.size()) {
+  /** Reads distinct {@code keys}. It outlasts an outage of the store, unless {@code isStopping}. */
+  Map<ByteBuffer, ClientReply.StoredTimes> readStoredTimes(
+      List<ByteBuffer> keys, BooleanSupplier isStopping) {
+    Map<ByteBuffer, ClientReply.StoredTimes> times = new HashMap<>();
+    while (times.size() < keys.size()) {
       List<CompletableFuture<ClientReply.StoredTimes>> reads =
-          deletes.subList(index, Math.min(deletes.size(), index + MAX_PENDING_READ_COUNT)).stream()
-              .map(delete -> client.readStoredTimesAsync(source, delete.key()))
+          keys.subList(times.size(), keys.size()).stream()
+              .limit(MAX_PENDING_READ_COUNT)
+              .map(key -> client.readStoredTimesAsync(source, copyBytes(key)))
               .toList();
       try {
         for (CompletableFuture<ClientReply.StoredTimes> read : reads) {
-          ClientReply.StoredTimes stored = read.join();
-          decoder.reorderDelete(
-              batch,
-              deletes.get(index++),
-              new DeleteOrderTracker.RowTimes(stored.eventMicros(), stored.createdMicros()));
+          times.put(keys.get(times.size()), read.join());
         }
       } catch (CompletionException error) {
         if (isStopping.getAsBoolean()
@@ -45,5 +42,12 @@ record DeleteResolver(BulkClient client, SourceGeneration source, RecordDecoder 
         LOG.warn("The lookup of a deleted key failed and will be repeated: {}", cause.getMessage());
       }
     }
+    return times;
+  }
+
+  private static byte[] copyBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.capacity()];
+    buffer.get(0, bytes);
+    return bytes;
   }
 }

@@ -21,17 +21,16 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -59,6 +58,9 @@ public final class KafkaIngester implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final int MAX_PENDING_BLOCK_COUNT = 8;
 
+  /** The markers of a checkpoint that the partitions with rejected records share. */
+  private static final int REJECTION_MARKER_COUNT = 1000;
+
   /** The state at one point of the topic, from which the next process resumes. */
   private record Checkpoint(
       Map<String, Long> positions, Map<String, Long> startPositions, Set<CreatedTimeBase> bases) {
@@ -82,7 +84,7 @@ public final class KafkaIngester implements AutoCloseable {
   private final UncheckpointedOffsets uncheckpointedOffsets;
   private final WatermarkTracker watermarks;
   private final long intervalNanos;
-  private final DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
+  private final DeleteOrderTracker deleteOrder;
   private final Counter savedRows;
   private final Counter supersededRows;
   private final Counter rejectedRecords;
@@ -102,9 +104,6 @@ public final class KafkaIngester implements AutoCloseable {
   private long consecutiveRejectionCount;
   private @Nullable DatedCheckpoint checkpointBeforeRejections;
   private boolean isFinalCheckpoint;
-
-  /** Bounds the reread records that count as rejected, as other options may have saved them. */
-  private long uncountedRejectionCount;
 
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
@@ -126,20 +125,14 @@ public final class KafkaIngester implements AutoCloseable {
     session = client.openSession(writer, settings.writerName());
     reader.resumeSession(session);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
-    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry, deleteOrder);
-    for (CheckpointMarker marker :
-        CheckpointMarker.decodeMarkers(
-            session.getResumeCreatedTimeBases(), CheckpointMarker.Kind.MAX_EVENT_TIME)) {
-      if (session.getResumePositions().containsKey(marker.partition())) {
-        deleteOrder.markEvicted(marker.value());
-      }
-    }
-    deleteResolver = new DeleteResolver(client.getBulkClient(), writer.getSource(), decoder);
+    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry);
+    deleteOrder =
+        new DeleteOrderTracker(session.getResumeCreatedTimeBases(), DeleteOrderTracker.MAX_BYTES);
+    deleteResolver = new DeleteResolver(client.getBulkClient(), writer.getSource());
     uncheckpointedOffsets =
         new UncheckpointedOffsets(
             findOwnTopicMarkers(CheckpointMarker.Kind.UNSAVED_BASES).findAny().isPresent());
-    uncountedRejectionCount =
-        findOwnTopicMarkers(CheckpointMarker.Kind.REJECTION_COUNT).max().orElse(0);
+    restoreRejectionWindows();
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -273,6 +266,7 @@ public final class KafkaIngester implements AutoCloseable {
     while (hasRecords && batch.getByteCount() < RowBatch.BLOCK_BYTES && canPoll(deadlineNanos)) {
       hasRecords = reader.pollRecords(Duration.ZERO, listener, client::getClusterTimeMicros);
     }
+    orderBatch();
     if (first != null && !batch.isEmpty()) {
       // The marker of unsaved bases must precede the first rows.
       Instant watermark = watermarks.computeWatermark(first.positions());
@@ -300,10 +294,10 @@ public final class KafkaIngester implements AutoCloseable {
     if (batch.isEmpty()) {
       return true;
     }
+    orderBatch();
     nextBatchNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(MIN_INTERVAL_MICROS);
     checkpoint.bases().addAll(reader.getCreatedTimeBases());
-    checkpoint.addTopicMarker(
-        CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros());
+    deleteOrder.getMarkerValues().forEach(checkpoint::addTopicMarker);
     Instant watermark = Objects.requireNonNull(watermarks.computeWatermark(checkpoint.positions()));
     while (!tryCheckpoint(checkpoint, watermark)) {
       if (stopping) {
@@ -314,30 +308,31 @@ public final class KafkaIngester implements AutoCloseable {
     return true;
   }
 
-  private void submitBatch() {
-    List<RowBatch.UnorderedDelete> deletes = batch.getUnorderedDeletes();
-    savedRows.increment(batch.getSupersededRowCount());
-    supersededRows.increment(batch.getSupersededRowCount());
-    writeBatch(
-        result -> {
-          savedRows.increment((double) result.rowCount());
-          supersededRows.increment((double) result.supersededRowCount());
+  private void orderBatch() {
+    deleteOrder.orderRows(
+        batch.getRows(),
+        keys -> {
+          waitForWrites();
+          return deleteResolver.readStoredTimes(keys, () -> stopping);
         });
-    if (!deletes.isEmpty()) {
-      waitForWrites();
-      deleteResolver.appendLostDeletes(batch, deletes, () -> stopping);
-      writeBatch(_ -> {});
-    }
   }
 
-  private void writeBatch(Consumer<WriteResult> onWritten) {
-    for (byte[] block : batch.encodeBlocks()) {
+  private void submitBatch() {
+    RowBatch.Blocks encoded = batch.encodeBlocks();
+    batch.clear();
+    savedRows.increment(encoded.supersededRowCount());
+    supersededRows.increment(encoded.supersededRowCount());
+    for (byte[] block : encoded.blocks()) {
       if (pendingWrites.size() == MAX_PENDING_BLOCK_COUNT) {
         pendingWrites.removeFirst().join();
       }
-      pendingWrites.add(session.writeBlockAsync(block).thenAccept(onWritten));
+      pendingWrites.add(session.writeBlockAsync(block).thenAccept(this::countWrittenRows));
     }
-    batch.clear();
+  }
+
+  private void countWrittenRows(WriteResult result) {
+    savedRows.increment((double) result.rowCount());
+    supersededRows.increment((double) result.supersededRowCount());
   }
 
   private void waitForWrites() {
@@ -381,8 +376,7 @@ public final class KafkaIngester implements AutoCloseable {
                 later ->
                     positions.getOrDefault(later.getKey(), Long.MAX_VALUE) <= later.getValue())) {
       checkpoint.bases().addAll(reader.getCreatedTimeBases());
-      checkpoint.addTopicMarker(
-          CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros());
+      deleteOrder.getMarkerValues().forEach(checkpoint::addTopicMarker);
       tryCheckpoint(checkpoint, earlier.watermark());
     }
   }
@@ -392,19 +386,40 @@ public final class KafkaIngester implements AutoCloseable {
     Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
     reader.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
     Checkpoint checkpoint = new Checkpoint(positions, reader.getStartPositions(), bases);
-    checkpoint.addTopicMarker(
-        CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros());
-    checkpoint.addTopicMarker(
-        CheckpointMarker.Kind.REJECTION_COUNT,
-        uncountedRejectionCount
-            + rejectionWindows.values().stream()
-                .mapToLong(RejectionWindow::getRejectionCount)
-                .sum());
+    deleteOrder.getMarkerValues().forEach(checkpoint::addTopicMarker);
     if ((!reader.isCompacted() && !isFinalCheckpoint)
         || uncheckpointedOffsets.containsAnyOffset(positions)) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.UNSAVED_BASES, 0);
     }
+    // A batch of a compacted topic adds a base for each partition, and the topic's markers.
+    int freeCount =
+        CreatedTimeBase.MAX_COUNT
+            - bases.size()
+            - positions.size()
+            - deleteOrder.getMarkerValues().size();
+    rejectionWindows.keySet().retainAll(positions.keySet());
+    rejectionWindows.entrySet().stream()
+        .flatMap(
+            window ->
+                window
+                    .getValue()
+                    .getMarkers(
+                        window.getKey(),
+                        Math.ceilDiv(REJECTION_MARKER_COUNT, rejectionWindows.size()))
+                    .stream())
+        .limit(Math.max(0, freeCount))
+        .forEach(marker -> bases.add(marker.encodeBase()));
     return checkpoint;
+  }
+
+  private void restoreRejectionWindows() {
+    Map<String, Long> positions = session.getResumePositions();
+    CheckpointMarker.decodeMarkers(
+            session.getResumeCreatedTimeBases(), CheckpointMarker.Kind.REJECTIONS)
+        .stream()
+        .filter(marker -> marker.offset() < positions.getOrDefault(marker.partition(), 0L))
+        .sorted(Comparator.comparingLong(CheckpointMarker::offset))
+        .forEach(marker -> getRejectionWindow(marker.partition()).restoreMarker(marker));
   }
 
   /** Returns the values that this writer's last checkpoint has for the whole topic. */
@@ -478,11 +493,8 @@ public final class KafkaIngester implements AutoCloseable {
         .formatted(record.topic(), record.partition(), record.offset());
   }
 
-  private OptionalLong countRejection(
-      ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor) {
-    return rejectionWindows
-        .computeIfAbsent(cursor.getName(), _ -> new RejectionWindow())
-        .addRejection(record.offset(), record.timestamp());
+  private RejectionWindow getRejectionWindow(String partition) {
+    return rejectionWindows.computeIfAbsent(partition, _ -> new RejectionWindow());
   }
 
   private void rejectRecord(ConsumerRecord<byte[], byte[]> record, GenlockException error) {
@@ -533,7 +545,7 @@ public final class KafkaIngester implements AutoCloseable {
                 cursor.getName(), offset, offset + 1, "records lack an added column");
           }
         }
-        decoder.appendRow(batch, record, fields, createdMicros, clusterMicros);
+        batch.addRow(decoder.decodeRow(record, fields, cursor, createdMicros, clusterMicros));
         consecutiveRejectionCount = 0;
         if (!RecordDecoder.isDelete(fields)) {
           cursor.markFirstRow();
@@ -546,7 +558,8 @@ public final class KafkaIngester implements AutoCloseable {
         if (error instanceof UnknownSchemaException) {
           skippedOffsets.addRange(cursor.getName(), offset, offset + 1, error.getMessage());
         }
-        countRejection(record, cursor)
+        getRejectionWindow(cursor.getName())
+            .addRejection(offset, record.timestamp())
             .ifPresent(
                 firstOffset ->
                     skippedOffsets.addRange(
@@ -563,13 +576,14 @@ public final class KafkaIngester implements AutoCloseable {
     public void onRereadRecord(
         ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor, long clusterMicros) {
       try {
-        decoder.observeSavedRow(record, parseRecord(record), clusterMicros);
-      } catch (GenlockException error) {
-        if (uncountedRejectionCount > 0) {
-          uncountedRejectionCount--;
-          countRejection(record, cursor);
-        }
-      } catch (AmbiguousRecordException error) {
+        long createdMicros =
+            cursor.computeCreatedMicros(
+                record.offset(),
+                record.timestamp(),
+                RecordDecoder.computeMaxTimeMicros(clusterMicros));
+        deleteOrder.observeSavedRow(
+            decoder.decodeRow(record, parseRecord(record), cursor, createdMicros, clusterMicros));
+      } catch (GenlockException | AmbiguousRecordException error) {
         LOG.debug("An earlier process has decided the record at {}", formatPosition(record), error);
       }
     }

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The position in one partition, and the created times of its records.
  *
  * <p>A created time is a base plus one microsecond for each offset, and the base rises just enough
- * to keep it at or after the record's timestamp. So a later offset has a later created time, and a
- * replay computes the same times, or earlier ones if records were removed. Checkpoints hold bases,
- * because the record that set one can be removed. See journal/kafka-ordering.md.
+ * to keep it at or after the record's timestamp and its row's own created time. So a later offset
+ * has a later created time, and a replay computes the same times, or earlier ones if records were
+ * removed. Checkpoints hold bases, because the record that set one can be removed. See
+ * journal/kafka-ordering.md.
  */
 final class PartitionCursor {
   static final int UNKNOWN_EPOCH = -1;
@@ -23,7 +24,7 @@ final class PartitionCursor {
 
   private final String name;
   private final NavigableMap<Long, Long> laterBases = new TreeMap<>();
-  private final NavigableMap<Long, CheckpointMarker> futureTimestamps = new TreeMap<>();
+  private final FutureTimestamps futureTimestamps;
   private long nextOffset;
   private long baseMicros;
   private long previousTimestampMicros;
@@ -46,8 +47,7 @@ final class PartitionCursor {
             .mapToLong(CheckpointMarker::value)
             .min()
             .orElse(UNKNOWN_EPOCH);
-    CheckpointMarker.decodeMarkers(savedBases, Kind.FUTURE_TIMESTAMP)
-        .forEach(this::addFutureTimestamp);
+    futureTimestamps = new FutureTimestamps(savedBases);
     savedBases.stream()
         .filter(base -> !CheckpointMarker.isMarker(base))
         .forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
@@ -124,7 +124,7 @@ final class PartitionCursor {
   }
 
   List<CheckpointMarker> getMarkers() {
-    List<CheckpointMarker> markers = new ArrayList<>(futureTimestamps.values());
+    List<CheckpointMarker> markers = new ArrayList<>(futureTimestamps.getMarkers(name));
     if (firstStart != null && firstStart.offset() > nextOffset) {
       markers.add(firstStart);
     }
@@ -132,14 +132,6 @@ final class PartitionCursor {
       markers.add(new CheckpointMarker(Kind.LEADER_EPOCH, name, nextOffset, leaderEpoch));
     }
     return markers;
-  }
-
-  /** More rejections than the window's limit are a gap, so their replay need not be exact. */
-  private void addFutureTimestamp(CheckpointMarker marker) {
-    futureTimestamps.put(marker.offset(), marker);
-    if (futureTimestamps.size() > RejectionWindow.MAX_REJECTION_COUNT) {
-      futureTimestamps.pollFirstEntry();
-    }
   }
 
   /** Returns the timestamp of the previous record, or 0 if this cursor has read none. */
@@ -165,19 +157,43 @@ final class PartitionCursor {
    */
   long assignCreatedMicros(long offset, long timestampMillis, long maxCreatedMicros) {
     advanceTo(offset);
-    long timestampMicros =
-        Math.clamp(timestampMillis, 0, Long.MAX_VALUE / MICROS_PER_MILLI) * MICROS_PER_MILLI;
-    // A truncated log may have another record at the offset.
-    CheckpointMarker earlier = futureTimestamps.get(offset);
-    long markedMillis = Math.min(timestampMillis, CheckpointMarker.MAX_VALUE);
-    if (timestampMicros > maxCreatedMicros
-        || (earlier != null && earlier.value() == markedMillis)) {
-      addFutureTimestamp(new CheckpointMarker(Kind.FUTURE_TIMESTAMP, name, offset, markedMillis));
+    long createdMicros = computeCreatedMicros(offset, timestampMillis, maxCreatedMicros);
+    if (createdMicros <= maxCreatedMicros) {
+      previousTimestampMicros = convertToMicros(timestampMillis);
+    }
+    return createdMicros;
+  }
+
+  private static long convertToMicros(long timestampMillis) {
+    return Math.clamp(timestampMillis, 0, Long.MAX_VALUE / MICROS_PER_MILLI) * MICROS_PER_MILLI;
+  }
+
+  /** Like {@link #assignCreatedMicros}, but before the next offset it gives an upper bound. */
+  long computeCreatedMicros(long offset, long timestampMillis, long maxCreatedMicros) {
+    long timestampMicros = convertToMicros(timestampMillis);
+    if (!tryAcceptTime(offset, timestampMicros, maxCreatedMicros)) {
       return Math.max(timestampMicros, maxCreatedMicros + 1);
     }
-    previousTimestampMicros = timestampMicros;
-    raiseBase(offset, timestampMicros, maxCreatedMicros);
+    return getOffsetMicros(offset);
+  }
+
+  /** Returns the time of {@code offset}, or an upper bound if later records were read. */
+  long getOffsetMicros(long offset) {
     return baseMicros + offset;
+  }
+
+  /** Raises the base to a record's time, unless that is too far ahead or was at an earlier read. */
+  boolean tryAcceptTime(long offset, long timeMicros, long maxCreatedMicros) {
+    long timeMillis = timeMicros / MICROS_PER_MILLI;
+    if (futureTimestamps.containsRecord(offset, timeMillis)) {
+      return false;
+    } else if (timeMicros > maxCreatedMicros) {
+      futureTimestamps.addRecord(
+          offset, timeMillis, getOffsetMicros(Math.max(offset, endOffset)) / MICROS_PER_MILLI);
+      return false;
+    }
+    raiseBase(offset, timeMicros, maxCreatedMicros);
+    return true;
   }
 
   /** Gives {@code offset} at least {@code createdMicros}, if the rest of the log stays in range. */

@@ -20,10 +20,11 @@ import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordParser;
 import dev.genlock.ingest.format.SchemaRegistryClient;
 import dev.genlock.ingest.format.SingleKeyParser;
-import dev.genlock.ingest.kafka.DeleteOrderTracker.RowTimes;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,14 +53,9 @@ final class RecordDecoder {
   private final List<String> timestampFields = new ArrayList<>();
   private final RecordParser parser;
   private final @Nullable SingleKeyParser singleKeyParser;
-  private final DeleteOrderTracker deleteOrder;
 
   RecordDecoder(
-      SourceGeneration source,
-      IngestSettings settings,
-      @Nullable SchemaRegistryClient registry,
-      DeleteOrderTracker deleteOrder) {
-    this.deleteOrder = deleteOrder;
+      SourceGeneration source, IngestSettings settings, @Nullable SchemaRegistryClient registry) {
     this.source = source;
     this.settings = settings;
     Set<String> knownFields = new HashSet<>();
@@ -132,49 +128,14 @@ final class RecordDecoder {
             .anyMatch(column -> fields.containsKey(column.name()));
   }
 
-  /** Appends a row, or throws {@link GenlockException} and leaves the batch as it is. */
-  void appendRow(
-      RowBatch batch,
+  /** Returns the row with the times that its record states, or throws {@link GenlockException}. */
+  DecodedRow decodeRow(
       ConsumerRecord<byte[], byte[]> record,
       Map<String, @Nullable Object> fields,
+      PartitionCursor cursor,
       long createdMicros,
       long clusterMicros) {
     byte[] key = encodeKey(fields);
-    int length = encodeRow(key, record, fields, createdMicros, clusterMicros);
-    batch.addRow(key, encoder.getOutput(), length);
-    if (record.value() == null && deleteOrder.mayFollowEvictedRow(getEncodedTimes())) {
-      batch.addUnorderedDelete(
-          new RowBatch.UnorderedDelete(key, fields, getEncodedTimes(), new HashSet<>()));
-    }
-  }
-
-  /** Appends {@code delete} again, at the time of a stored row that it failed to supersede. */
-  void reorderDelete(RowBatch batch, RowBatch.UnorderedDelete delete, RowTimes stored) {
-    if (DeleteOrderTracker.survivesLaterDelete(stored, delete.times())
-        && !delete.laterEventMicros().contains(stored.eventMicros())) {
-      RowTimes times = new RowTimes(stored.eventMicros(), delete.times().createdMicros());
-      deleteOrder.observeOrderedRecord(delete.key(), times);
-      int length = encodeDelete(delete.fields(), times);
-      batch.addRow(delete.key(), encoder.getOutput(), length);
-    }
-  }
-
-  /** Like {@link #appendRow} for a row that an earlier process saved, which later ones follow. */
-  void observeSavedRow(
-      ConsumerRecord<byte[], byte[]> record,
-      Map<String, @Nullable Object> fields,
-      long clusterMicros) {
-    encodeRow(encodeKey(fields), record, fields, 0, clusterMicros);
-    deleteOrder.markEvicted(RowHeader.getEventTimeMicros(encoder.getOutput(), 0));
-  }
-
-  /** Returns the length of the row in the encoder's output. */
-  private int encodeRow(
-      byte[] key,
-      ConsumerRecord<byte[], byte[]> record,
-      Map<String, @Nullable Object> fields,
-      long createdMicros,
-      long clusterMicros) {
     for (String name : timestampFields) {
       try {
         Object value = fields.get(name);
@@ -193,28 +154,22 @@ final class RecordDecoder {
     } catch (GenlockException error) {
       throw omitValue(error);
     }
-    RowTimes stated = getEncodedTimes();
-    checkTime("field " + source.definition().timestampField(), stated.eventMicros(), clusterMicros);
-    checkTime("created time", stated.createdMicros(), clusterMicros);
-    if (record.value() == null) {
-      RowTimes times = deleteOrder.orderDelete(key, stated);
-      deleteOrder.observeOrderedRecord(key, times);
-      return encodeDelete(fields, times);
+    byte[] row = Arrays.copyOf(encoder.getOutput(), length);
+    long statedMicros = RowHeader.getCreatedTimeMicros(row, 0);
+    DecodedRow.Kind kind = record.value() == null ? DecodedRow.Kind.DELETE : DecodedRow.Kind.ROW;
+    if (fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null) {
+      kind = DecodedRow.Kind.ROW_WITH_CREATED_TIME;
+      if (!cursor.tryAcceptTime(
+          record.offset(), statedMicros, computeMaxTimeMicros(clusterMicros))) {
+        statedMicros = Long.MAX_VALUE;
+      }
     }
-    long orderedMicros = deleteOrder.orderRow(key, stated);
-    if (orderedMicros != stated.createdMicros()) {
-      fields.put(SourceRowEncoder.CREATED_TIME_FIELD, Timestamps.toInstant(orderedMicros));
-      length = encoder.encodeRow(fields, orderedMicros);
-      deleteOrder.observeOrderedRecord(key, getEncodedTimes());
-    } else {
-      deleteOrder.observeRow(key, stated, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
-    }
-    return length;
-  }
-
-  private int encodeDelete(Map<String, @Nullable Object> fields, RowTimes times) {
-    fields.put(source.definition().timestampField(), Timestamps.toInstant(times.eventMicros()));
-    return encoder.encodeRow(fields, times.createdMicros());
+    checkTime(
+        "field " + source.definition().timestampField(),
+        RowHeader.getEventTimeMicros(row, 0),
+        clusterMicros);
+    checkTime("created time", statedMicros, clusterMicros);
+    return new DecodedRow(kind, ByteBuffer.wrap(key), row, cursor.getOffsetMicros(record.offset()));
   }
 
   private byte[] encodeKey(Map<String, @Nullable Object> fields) {
@@ -243,12 +198,6 @@ final class RecordDecoder {
         ? error.getMessage().substring(0, error.getMessage().length() - cause.getMessage().length())
             + getContext(cause)
         : "";
-  }
-
-  private RowTimes getEncodedTimes() {
-    return new RowTimes(
-        RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
-        RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0));
   }
 
   /** Returns the latest event time or created time that a record may have. */

@@ -2,6 +2,8 @@ package dev.genlock.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -129,8 +131,50 @@ class PartitionCursorTest {
     assertThat(restarted.isReplacedRecord(1)).isTrue();
   }
 
+  /** One producer's clock is an hour ahead for two days. */
   @Test
-  @ExpectedToFail("replay-after-many-future-timestamps")
+  void replayRejectsExactlyTheFutureTimestampsAmongValidOnes() {
+    checkReplayOfFutureTimestamps(20_000, 9000);
+  }
+
+  @Test
+  @ExpectedToFail("replay-after-many-future-periods")
+  void replayRejectsTheFutureTimestampsOfManySeparatePeriods() {
+    checkReplayOfFutureTimestamps(1000, 7_200_000);
+  }
+
+  private static void checkReplayOfFutureTimestamps(int recordCount, long intervalMillis) {
+    Random random = new Random(20270109);
+    long[] timestamps = new long[recordCount];
+    long[] createdTimes = new long[recordCount];
+    PartitionCursor cursor = new PartitionCursor("p", 0, List.of());
+    for (int offset = 0; offset < recordCount; offset++) {
+      long elapsedMillis = offset * intervalMillis;
+      long maxMicros = MAX_CREATED_MICROS + elapsedMillis * 1000;
+      timestamps[offset] = NOW_MILLIS + elapsedMillis + (random.nextBoolean() ? 3_600_000 : 0);
+      long createdMicros = cursor.assignCreatedMicros(offset, timestamps[offset], maxMicros);
+      createdTimes[offset] = createdMicros > maxMicros ? -1 : createdMicros;
+      if (random.nextInt(100) == 0) {
+        cursor = resumeCursor(cursor, offset + 1L);
+      }
+    }
+
+    PartitionCursor replay = resumeCursor(cursor, 0);
+
+    long maxMicros = 2 * MAX_CREATED_MICROS;
+    for (int offset = 0; offset < recordCount; offset++) {
+      long createdMicros = replay.assignCreatedMicros(offset, timestamps[offset], maxMicros);
+      assertThat(createdMicros > maxMicros ? -1 : createdMicros).isEqualTo(createdTimes[offset]);
+    }
+  }
+
+  private static PartitionCursor resumeCursor(PartitionCursor cursor, long offset) {
+    List<CreatedTimeBase> bases = new ArrayList<>(cursor.getBases());
+    cursor.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
+    return new PartitionCursor("p", offset, bases);
+  }
+
+  @Test
   void replayRejectsTheFirstOfManyFutureTimestamps() {
     long futureMillis = NOW_MILLIS + 3_600_000;
     PartitionCursor original = new PartitionCursor("p", 0, List.of());

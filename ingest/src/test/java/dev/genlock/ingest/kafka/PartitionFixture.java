@@ -23,10 +23,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -83,6 +86,7 @@ final class PartitionFixture {
   private final Map<ByteBuffer, byte[]> storedRows = new HashMap<>();
   private final List<CreatedTimeBase> otherWriterBases = new ArrayList<>();
   private final List<CreatedTimeBase> checkpointBases = new ArrayList<>();
+  private final Set<Integer> flaggedOffsets = new HashSet<>();
   private int startOffset;
   private int checkpointOffset;
   private PartitionCursor cursor;
@@ -99,6 +103,10 @@ final class PartitionFixture {
     return log;
   }
 
+  void setDeleteFlag(int offset) {
+    flaggedOffsets.add(offset);
+  }
+
   int getCheckpointOffset() {
     return checkpointOffset;
   }
@@ -110,18 +118,12 @@ final class PartitionFixture {
     for (int offset = (int) cursor.getNextOffset(); offset < endOffset; offset++) {
       ConsumerRecord<byte[], byte[]> record = createRecord(offset);
       long createdMicros = cursor.assignCreatedMicros(offset, record.timestamp(), CLUSTER_MICROS);
-      decoder.appendRow(batch, record, decoder.parseRecord(record), createdMicros, CLUSTER_MICROS);
+      batch.addRow(decodeRow(record, createdMicros));
       cursor.advanceTo(offset + 1L);
     }
-    List<RowBatch.UnorderedDelete> deletes = batch.getUnorderedDeletes();
-    writeBatch(batch);
-    for (RowBatch.UnorderedDelete delete : deletes) {
-      StoredTimes stored = readStoredTimes(delete.key());
-      decoder.reorderDelete(
-          batch,
-          delete,
-          new DeleteOrderTracker.RowTimes(stored.eventMicros(), stored.createdMicros()));
-    }
+    deleteOrder.orderRows(
+        batch.getRows(),
+        keys -> keys.stream().collect(Collectors.toMap(key -> key, this::readStoredTimes)));
     writeBatch(batch);
     return endOffset;
   }
@@ -130,7 +132,8 @@ final class PartitionFixture {
     checkpointOffset = (int) cursor.getNextOffset();
     checkpointBases.clear();
     checkpointBases.addAll(cursor.getBases());
-    Map.of(CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros())
+    deleteOrder
+        .getMarkerValues()
         .forEach(
             (kind, value) ->
                 checkpointBases.add(
@@ -149,18 +152,13 @@ final class PartitionFixture {
     List<CreatedTimeBase> bases = new ArrayList<>(otherWriterBases);
     bases.addAll(checkpointBases);
     cursor = new PartitionCursor("p", checkpointOffset, bases);
-    deleteOrder = new DeleteOrderTracker();
-    CheckpointMarker.decodeMarkers(bases, CheckpointMarker.Kind.MAX_EVENT_TIME)
-        .forEach(marker -> deleteOrder.markEvicted(marker.value()));
+    deleteOrder = new DeleteOrderTracker(bases, forgetsRecords ? 0 : DeleteOrderTracker.MAX_BYTES);
     decoder =
         new RecordDecoder(
-            new SourceGeneration(5, 1, "", SOURCE, 1, List.of(), Map.of()),
-            SETTINGS,
-            null,
-            deleteOrder);
+            new SourceGeneration(5, 1, "", SOURCE, 1, List.of(), Map.of()), SETTINGS, null);
     for (int offset = startOffset; offset < checkpointOffset && !forgetsRecords; offset++) {
       ConsumerRecord<byte[], byte[]> record = createRecord(offset);
-      decoder.observeSavedRow(record, decoder.parseRecord(record), CLUSTER_MICROS);
+      deleteOrder.observeSavedRow(decodeRow(record, cursor.getOffsetMicros(offset)));
     }
   }
 
@@ -179,7 +177,7 @@ final class PartitionFixture {
   Map<String, Long> readValues() {
     Map<String, Long> values = new HashMap<>();
     for (LogRecord record : log) {
-      byte[] row = storedRows.get(ByteBuffer.wrap(encodeKey(record.key())));
+      byte[] row = storedRows.get(encodeKey(record.key()));
       if (row != null && !RowHeader.isTombstone(row, 0)) {
         values.put(record.key(), LittleEndian.getLong(row, row.length - Long.BYTES));
       }
@@ -187,20 +185,27 @@ final class PartitionFixture {
     return values;
   }
 
-  private byte[] encodeKey(String key) {
-    return encoder.encodeKey(Map.of("id", key));
+  private DecodedRow decodeRow(ConsumerRecord<byte[], byte[]> record, long createdMicros) {
+    return decoder.decodeRow(
+        record, decoder.parseRecord(record), cursor, createdMicros, CLUSTER_MICROS);
   }
 
-  private StoredTimes readStoredTimes(byte[] key) {
-    byte[] row = storedRows.get(ByteBuffer.wrap(key));
+  private ByteBuffer encodeKey(String key) {
+    return ByteBuffer.wrap(encoder.encodeKey(Map.of("id", key)));
+  }
+
+  private StoredTimes readStoredTimes(ByteBuffer key) {
+    byte[] row = storedRows.get(key);
     return row == null
         ? StoredTimes.ABSENT
         : new StoredTimes(
-            RowHeader.getEventTimeMicros(row, 0), RowHeader.getCreatedTimeMicros(row, 0));
+            RowHeader.getEventTimeMicros(row, 0),
+            RowHeader.getCreatedTimeMicros(row, 0),
+            RowHeader.isTombstone(row, 0));
   }
 
   private void writeBatch(RowBatch batch) {
-    for (byte[] block : batch.encodeBlocks()) {
+    for (byte[] block : batch.encodeBlocks().blocks()) {
       RowBlockReader reader = new RowBlockReader(block, 0, block.length);
       while (reader.next()) {
         saveRow(
@@ -209,7 +214,6 @@ final class PartitionFixture {
             Arrays.copyOfRange(block, reader.getRowOffset(), reader.getEndOffset()));
       }
     }
-    batch.clear();
   }
 
   private void saveRow(byte[] key, byte[] row) {
@@ -220,6 +224,7 @@ final class PartitionFixture {
     LogRecord record = log.get(offset);
     Map<String, Object> fields = new HashMap<>(Map.of("id", record.key(), "value", offset));
     fields.put("time", Timestamps.toInstant(record.getTimeMicros()).toString());
+    fields.put("_delete", flaggedOffsets.contains(offset));
     if (record.createdMicros() != null) {
       fields.put("_created_time", Timestamps.toInstant(record.createdMicros()).toString());
     }

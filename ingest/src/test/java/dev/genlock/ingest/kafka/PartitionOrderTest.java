@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the rows that a partition's records leave with a model that applies them in order. */
@@ -19,7 +21,6 @@ class PartitionOrderTest {
   private static final List<String> KEYS = List.of("a", "b", "without_created_time");
 
   @Test
-  @ExpectedToFail("row-with-created-time-survives-delete")
   void offsetOrdersDeletesAcrossRestartsAndReplays() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       checkSeed(seed, false);
@@ -27,10 +28,48 @@ class PartitionOrderTest {
   }
 
   @Test
-  @ExpectedToFail("restart-separates-delete-from-row")
   void offsetOrdersDeletesIfOnlyTheStoreHasTheEarlierRecords() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       checkSeed(seed, true);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowWithTheDeleteFlagIsOrderedByItsCreatedTime(boolean forgetsRecords) {
+    PartitionFixture partition = new PartitionFixture(forgetsRecords);
+    partition.setDeleteFlag(0);
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("a", MILLIS, MICROS, MICROS + 500),
+        new LogRecord("b", MILLIS + 9, null, null),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 100));
+
+    assertThat(partition.readValues()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-delete-misorders-rows")
+  void secondRowAfterAForgottenDeleteSupersedesTheFirst() {
+    PartitionFixture partition = new PartitionFixture(true);
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("b", MILLIS + 9, null, null),
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 100),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 200));
+
+    assertThat(partition.readValues()).containsEntry("a", 3L);
+  }
+
+  private static void copyWithRestarts(PartitionFixture partition, LogRecord... records) {
+    for (LogRecord record : records) {
+      partition.getLog().add(record);
+      partition.copyBatch(1);
+      partition.saveCheckpoint();
+      partition.restartNode();
     }
   }
 
@@ -55,7 +94,9 @@ class PartitionOrderTest {
       }
       switch (random.nextInt(12)) {
         case 0, 1, 2, 3 -> partition.restartNode();
-        case 4 -> partition.startNewWriter(random.nextInt(partition.getCheckpointOffset() + 1));
+        case 4 ->
+            partition.startNewWriter(
+                forgetsRecords ? random.nextInt(partition.getCheckpointOffset() + 1) : 0);
         default -> {}
       }
     }
@@ -84,6 +125,7 @@ class PartitionOrderTest {
         key.equals(KEYS.getLast()) ? null : createdMicros);
   }
 
+  /** See {@link #secondRowAfterAForgottenDeleteSupersedesTheFirst}. */
   private static boolean isSecondRowAfterDelete(List<LogRecord> log, LogRecord row) {
     boolean hasRow = false;
     for (LogRecord earlier : log.reversed()) {

@@ -16,8 +16,6 @@ import dev.genlock.core.json.JsonCodec;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
-import dev.genlock.ingest.kafka.DeleteOrderTracker.RowTimes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,14 +26,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
-  private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
-  private static final Map<String, Object> REINSERTED_ROW =
-      Map.of("id", "a", "time", REINSERTION_TIME, "_created_time", REINSERTION_TIME, "orders", 1);
-
-  private DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
   private @Nullable String revision;
   private @Nullable KeyFormat keyFormat;
   private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
@@ -111,99 +103,6 @@ class RecordDecoderTest {
     createDecoder().requireRevision(record);
   }
 
-  @Test
-  void deleteIsNotRepeatedAtTheTimeOfALaterRowOfItsBatch() {
-    RecordDecoder decoder = createDecoder();
-    RowBatch batch = new RowBatch(5);
-    deleteOrder.markEvicted(20_000_300);
-    appendRecord(decoder, batch, null);
-    appendRecord(decoder, batch, REINSERTED_ROW);
-    RowBatch.UnorderedDelete delete = batch.getUnorderedDeletes().getFirst();
-    batch.clear();
-
-    decoder.reorderDelete(batch, delete, new RowTimes(1_000_600, 1_000_600));
-    assertThat(batch.isEmpty()).isTrue();
-
-    decoder.reorderDelete(batch, delete, new RowTimes(1_000_700, 1_000_700));
-    assertThat(batch.isEmpty()).isFalse();
-  }
-
-  @Test
-  void replayedRowOfALaterBatchSupersedesTheDeleteThatTookItsTime() {
-    RecordDecoder decoder = createDecoder();
-    RowBatch batch = new RowBatch(5);
-    deleteOrder.markEvicted(20_000_300);
-    appendRecord(decoder, batch, null);
-    RowBatch.UnorderedDelete delete = batch.getUnorderedDeletes().getFirst();
-    batch.clear();
-    decoder.reorderDelete(batch, delete, new RowTimes(1_000_600, 1_000_600));
-    appendRecord(decoder, batch, REINSERTED_ROW);
-
-    Map<String, Object> expectedRow = new HashMap<>(REINSERTED_ROW);
-    expectedRow.put("_created_time", "1970-01-01T00:00:20.000001Z");
-    RowBatch expected = new RowBatch(5);
-    deleteOrder = new DeleteOrderTracker();
-    appendRecord(createDecoder(), expected, expectedRow);
-    assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
-  }
-
-  @Test
-  void lastRowSupersedesADeleteWhoseCreatedTimeWasRaised() {
-    RecordDecoder decoder = createDecoder();
-    RowBatch expected = new RowBatch(5);
-    RowBatch batch = new RowBatch(5);
-    String time = "1970-01-01T00:00:01Z";
-    appendRecord(
-        decoder,
-        expected,
-        Map.of(
-            "id", "a", "time", time, "_created_time", "1970-01-01T00:00:20.000002Z", "orders", 2));
-
-    appendRecord(decoder, batch, null);
-    appendRecord(
-        decoder, batch, Map.of("id", "a", "time", time, "_created_time", time, "orders", 1));
-    appendRecord(
-        decoder, batch, Map.of("id", "a", "time", time, "_created_time", time, "orders", 2));
-
-    assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
-  }
-
-  @Test
-  @ExpectedToFail("restart-separates-delete-from-row")
-  void rowSupersedesADeleteThatAnEarlierProcessSaved() {
-    String time = "1970-01-01T00:00:01Z";
-    Map<String, Object> row = Map.of("id", "a", "time", time, "_created_time", time, "orders", 1);
-    RowBatch expected = new RowBatch(5);
-    appendRecord(createDecoder(), expected, null);
-    appendRecord(createDecoder(), expected, row);
-    deleteOrder = new DeleteOrderTracker();
-    RecordDecoder restarted = createDecoder();
-    ConsumerRecord<byte[], byte[]> delete = createRecord("a", null);
-    RowBatch batch = new RowBatch(5);
-
-    restarted.observeSavedRow(delete, restarted.parseRecord(delete), 20_000_000);
-    appendRecord(restarted, batch, row);
-
-    assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
-  }
-
-  @Test
-  @ExpectedToFail("row-with-created-time-survives-delete")
-  void deleteSupersedesARowThatWasCreatedAfterItsMillisecond() {
-    byte[] key = {1};
-    deleteOrder.observeRow(key, new RowTimes(1_000_000, 1_005_000), true);
-
-    assertThat(deleteOrder.orderDelete(key, new RowTimes(1_000_000, 1_000_001)).createdMicros())
-        .isGreaterThanOrEqualTo(1_005_000);
-  }
-
-  /** An earlier record of the partition has raised the created times to 20 s. */
-  private static void appendRecord(
-      RecordDecoder decoder, RowBatch batch, @Nullable Map<String, Object> row) {
-    ConsumerRecord<byte[], byte[]> record = createRecord("a", row);
-    decoder.appendRow(batch, record, decoder.parseRecord(record), 20_000_000, 20_000_000);
-  }
-
   private RecordDecoder createDecoder() {
     SourceDefinition definition =
         new SourceDefinition(
@@ -231,10 +130,7 @@ class RecordDecoderTest {
             keyFormat,
             missingRevisionPolicy);
     return new RecordDecoder(
-        new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()),
-        settings,
-        null,
-        deleteOrder);
+        new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()), settings, null);
   }
 
   private static ConsumerRecord<byte[], byte[]> createRecord(
@@ -277,7 +173,12 @@ class RecordDecoderTest {
             () -> {
               Map<String, Object> fields = decoder.parseRecord(record);
               assertThat(decoder.lacksColumn(fields)).isFalse();
-              decoder.appendRow(new RowBatch(5), record, fields, 0, 2_000_000_000_000_000L);
+              decoder.decodeRow(
+                  record,
+                  fields,
+                  new PartitionCursor("p", 0, List.of()),
+                  0,
+                  2_000_000_000_000_000L);
             })
         .isInstanceOf(GenlockException.class)
         .hasMessageNotContaining("4711");

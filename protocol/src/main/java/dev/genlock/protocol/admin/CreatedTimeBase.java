@@ -8,6 +8,12 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   /** A negative base bounds nothing, and serves as a marker. This is the number of one kind. */
   public static final int UNSAVED_MARKER_NUMBER = 4;
 
+  /** The marker of rejected records, which concerns only the writer that saved it. */
+  public static final int REJECTION_MARKER_NUMBER = 6;
+
+  /** The limit on the bases of one checkpoint. */
+  public static final int MAX_COUNT = 16_384;
+
   /** The marker of a time in microseconds before which a new writer may lack expired records. */
   public static final int COMPLETE_SINCE_MARKER_NUMBER = 7;
 

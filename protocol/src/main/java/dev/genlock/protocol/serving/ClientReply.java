@@ -97,8 +97,9 @@ public record ClientReply(long requestId, Body body) {
       implements Body {}
 
   /** The times of a key's source row or tombstone. Both are {@code Long.MIN_VALUE} without one. */
-  public record StoredTimes(long eventMicros, long createdMicros) implements Body {
-    public static final StoredTimes ABSENT = new StoredTimes(Long.MIN_VALUE, Long.MIN_VALUE);
+  public record StoredTimes(long eventMicros, long createdMicros, boolean isTombstone)
+      implements Body {
+    public static final StoredTimes ABSENT = new StoredTimes(Long.MIN_VALUE, Long.MIN_VALUE, false);
   }
 
   /** The registry's encoded reply. */

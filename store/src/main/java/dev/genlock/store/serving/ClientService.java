@@ -367,7 +367,9 @@ public final class ClientService {
     return row == null
         ? ClientReply.StoredTimes.ABSENT
         : new ClientReply.StoredTimes(
-            RowHeader.getEventTimeMicros(row, 0), RowHeader.getCreatedTimeMicros(row, 0));
+            RowHeader.getEventTimeMicros(row, 0),
+            RowHeader.getCreatedTimeMicros(row, 0),
+            RowHeader.isTombstone(row, 0));
   }
 
   private static byte @Nullable [] findRow(ShardState state, int tableId, byte[] key) {

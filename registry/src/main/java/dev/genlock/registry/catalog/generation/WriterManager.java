@@ -7,6 +7,7 @@ import static dev.genlock.core.error.GenlockException.limitExceeded;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeBase;
@@ -37,7 +38,6 @@ import java.util.stream.Collectors;
 public final class WriterManager {
   private static final int MAX_WRITER_COUNT = 256;
   private static final int MAX_PARTITION_COUNT = 4096;
-  private static final int MAX_BASE_COUNT = 4 * MAX_PARTITION_COUNT;
   private static final int MAX_PARTITION_NAME_LENGTH = 512;
 
   private WriterManager() {}
@@ -56,6 +56,13 @@ public final class WriterManager {
         editor, editor.getSource(sourceId), inputs -> inputs.openWriter(writerId));
     WriterState.Checkpoint checkpoint = writer.checkpoint();
     List<CreatedTimeBase> bases = new ArrayList<>(listCreatedTimeBases(editor, request.source()));
+    if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      Set<CreatedTimeBase> ownBases = Set.copyOf(writer.getCreatedTimeBases());
+      bases.removeIf(
+          base ->
+              base.hasMarkerNumber(CreatedTimeBase.REJECTION_MARKER_NUMBER)
+                  && !ownBases.contains(base));
+    }
     bases.addAll(RestoreGaps.listUnsavedBaseMarkers(editor, writer));
     List<SourceProgress> fedProgress =
         checkpoint != null
@@ -298,10 +305,10 @@ public final class WriterManager {
         && !partitions.containsAll(request.startPositions().keySet())) {
       throw invalidArgument("start_positions names a partition that has no position");
     }
-    if (bases.size() > MAX_BASE_COUNT) {
+    if (bases.size() > CreatedTimeBase.MAX_COUNT) {
       throw limitExceeded(
           "created_time_bases has %d elements; the limit is %d"
-              .formatted(bases.size(), MAX_BASE_COUNT));
+              .formatted(bases.size(), CreatedTimeBase.MAX_COUNT));
     }
     if (request.rejectedRecordCount() < 0) {
       throw invalidArgument(
