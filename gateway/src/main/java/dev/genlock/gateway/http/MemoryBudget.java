@@ -8,12 +8,14 @@ import java.util.concurrent.Semaphore;
  * Bounds the estimated heap use of the requests in progress. Large requests leave an eighth of the
  * capacity to the small ones, so they cannot make the gateway refuse those. Writes of rows, which
  * can wait for a shard until their timeout, leave a quarter to the other requests, and large writes
- * an eighth of the rest to small writes. Thread-safe.
+ * an eighth of the rest to small writes. All writes together leave an eighth to other requests.
+ * Thread-safe.
  */
 public final class MemoryBudget {
   private static final int UNIT_BYTES = 1024;
 
   private final int maxSmallUnits;
+  private final int maxWriteShareUnits;
   private final long maxRequestBytes;
   private final Pool requests;
   private final Pool writes;
@@ -29,6 +31,8 @@ public final class MemoryBudget {
     maxSmallUnits = capacityUnits / 128;
     requests = new Pool(capacityUnits);
     writes = new Pool(capacityUnits - capacityUnits / 4);
+    maxWriteShareUnits =
+        requests.maxLargeUnits - (capacityUnits - capacityUnits / 4 - writes.maxLargeUnits);
   }
 
   /** One request's share. It is used by one thread at a time. */
@@ -38,6 +42,11 @@ public final class MemoryBudget {
     private int units;
     private int writeUnits;
     private boolean isWrite;
+
+    /**
+     * The part of {@link #units} that this write leaves to small writes, but to no large request.
+     */
+    private int sharedUnits;
 
     /** Counts the share, now and as it grows, against the part for writes, or throws OVERLOADED. */
     public void markAsWrite() {
@@ -71,13 +80,17 @@ public final class MemoryBudget {
         writeUnits = writes.growShare(writeUnits, byteCount);
       }
       units = requests.growShare(units, byteCount);
+      if (isWrite && units > maxWriteShareUnits) {
+        requests.availableUnits.release(units - maxWriteShareUnits - sharedUnits);
+        sharedUnits = units - maxWriteShareUnits;
+      }
     }
 
     public void release() {
       if (isWrite) {
-        writes.releaseShare(writeUnits);
+        writes.releaseShare(writeUnits, 0);
       }
-      requests.releaseShare(units);
+      requests.releaseShare(units, sharedUnits);
       isWrite = false;
       writeUnits = 0;
       units = 0;
@@ -112,8 +125,8 @@ public final class MemoryBudget {
       return requiredUnits;
     }
 
-    void releaseShare(int units) {
-      availableUnits.release(units);
+    void releaseShare(int units, int sharedUnits) {
+      availableUnits.release(units - sharedUnits);
       if (units > maxSmallUnits) {
         availableLargeUnits.release(units);
       }

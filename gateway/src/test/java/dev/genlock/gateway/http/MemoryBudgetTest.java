@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final int CAPACITY_BYTES = 1 << 20;
@@ -74,7 +73,6 @@ class MemoryBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("large-and-small-writes-take-read-reserve")
   void largeAndSmallWritesTogetherLeaveAnEighthToSmallReads() {
     startWrite(1 << 30);
     assertRefused(
@@ -89,6 +87,19 @@ class MemoryBudgetTest {
       assertDoesNotThrow(
           () -> budget.createReservation().growTo(1024), "after " + total + " bytes");
     }
+  }
+
+  @Test
+  void largestWriteExcludesOtherLargeRequestsAndReturnsExactlyItsShare() {
+    MemoryBudget.Reservation write = startWrite(CAPACITY_BYTES / 16 * 13);
+    write.growTo(1 << 30);
+    assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().growTo(1 << 14));
+    write.release();
+
+    for (int total = 0; total < CAPACITY_BYTES; total += 1024) {
+      budget.createReservation().growTo(1024);
+    }
+    assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().growTo(1));
   }
 
   private MemoryBudget.Reservation startWrite(long byteCount) {
