@@ -101,6 +101,28 @@ class GenlockTest {
   }
 
   @Test
+  void pushDropsItsKeyOnlyIfThatKeyWasRefused() {
+    String errorFormat = "{\"error\": {\"code\": \"OVERLOADED\", \"message\": \"%s\"}}";
+    replyStatus = 429;
+
+    replyBody = errorFormat.formatted("the registry has 1024 administrative requests pending");
+    runCommand("push", "stats@1", "{}", urlOption);
+    runCommand("push", "stats@1", "{}", "--overwrite", urlOption);
+    assertThat(requests)
+        .map(request -> request.idempotencyKey() != null)
+        .containsExactly(true, true);
+
+    requests.clear();
+    replyBody =
+        errorFormat.formatted("idempotency key \\\"k\\\": source stats has had 400000 writes");
+    runCommand("push", "stats@1", "{}", urlOption);
+    runCommand("push", "stats@1", "{}", "--overwrite", urlOption);
+    assertThat(requests)
+        .map(request -> request.idempotencyKey() != null)
+        .containsExactly(true, false, true);
+  }
+
+  @Test
   void promotionThatMovesNoRouteIsNotReportedAsDone() {
     replyBody = "{\"epoch\": 7, \"deployments\": []}";
 

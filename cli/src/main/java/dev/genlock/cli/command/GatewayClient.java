@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -67,13 +68,12 @@ public final class GatewayClient {
     return post(path, body, UUID.randomUUID().toString());
   }
 
-  public JsonNode post(String path, Object body, String idempotencyKey) {
-    Map<String, String> headers =
-        Map.of(
-            "Idempotency-Key",
-            idempotencyKey,
-            "Genlock-Caller",
-            encode(System.getProperty("user.name")));
+  public JsonNode post(String path, Object body, @Nullable String idempotencyKey) {
+    Map<String, String> headers = new HashMap<>();
+    headers.put("Genlock-Caller", encode(System.getProperty("user.name")));
+    if (idempotencyKey != null) {
+      headers.put("Idempotency-Key", idempotencyKey);
+    }
     return send("POST", path, Output.MAPPER.writeValueAsBytes(body), headers);
   }
 

@@ -130,12 +130,14 @@ public final class PushCommand extends GatewayCommand {
           GatewayClient.createGenerationPath("sources", generation)
               + "/rows"
               + (dryRun ? "?dry_run=true" : "");
-      return idempotencyKey == null
-          ? getGateway().post(path, body)
-          : getGateway().post(path, body, idempotencyKey);
+      return getGateway().post(path, body, idempotencyKey);
     } catch (GenlockException error) {
-      // The source has used up its keys, and nothing was written.
-      if (error.getCode() == ErrorCode.OVERLOADED && statedKey == null && idempotencyKey != null) {
+      // The key is recorded before any row is written. Other refusals can follow saved rows.
+      if (error.getCode() == ErrorCode.OVERLOADED
+          && String.valueOf(error.getMessage()).startsWith("idempotency key ")
+          && !overwrite
+          && statedKey == null
+          && idempotencyKey != null) {
         return sendRows(generation, body, null);
       }
       Matcher rowError = ROW_ERROR.matcher(String.valueOf(error.getMessage()));
