@@ -44,6 +44,12 @@ public final class KeyBatch {
     return this;
   }
 
+  /** Keeps the reads of this batch from counting as the last read of their deployment. */
+  public KeyBatch markDiagnostic() {
+    table.isDiagnostic = true;
+    return this;
+  }
+
   /** Returns a key in its column's type: a Long or a String. */
   public Object getValue(int vectorIndex, int columnIndex) {
     return table.getValue(vectorIndex, columnIndex);

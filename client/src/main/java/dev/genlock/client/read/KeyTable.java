@@ -16,6 +16,7 @@ public final class KeyTable {
   private final long[] longs;
   private final @Nullable String[] strings;
   private final boolean[] assigned;
+  public boolean isDiagnostic;
 
   public KeyTable(ReadPlan plan, int vectorCount) {
     if (vectorCount < 0 || vectorCount > MAX_VECTOR_COUNT) {

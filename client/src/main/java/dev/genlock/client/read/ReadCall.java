@@ -41,6 +41,7 @@ public abstract class ReadCall {
 
   final RouteBinding binding;
   public final int vectorCount;
+  final boolean isDiagnostic;
 
   /** The distinct keys, in ascending order of key group. */
   final KeyLookup[] lookups;
@@ -71,9 +72,7 @@ public abstract class ReadCall {
   /** The lowest epoch of the round's replies. */
   public long epoch;
 
-  /** The earliest end of the leases of the round's replies. */
-
-  /** On the lease clock. */
+  /** The earliest end of the leases of the round's replies, on the lease clock. */
   public long leaseEndNanos;
 
   /** The lease clock minus the monotonic clock, at the start of the round. */
@@ -108,6 +107,7 @@ public abstract class ReadCall {
     }
     this.binding = binding;
     vectorCount = keys.getVectorCount();
+    isDiagnostic = keys.isDiagnostic;
     ReadPlan.KeyGroup[] groups = readPlan.groups;
     lookupsByVector = new KeyLookup[groups.length * vectorCount];
     int rowCount = 0;

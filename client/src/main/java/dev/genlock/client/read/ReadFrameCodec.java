@@ -27,7 +27,9 @@ final class ReadFrameCodec {
     LittleEndian.putLong(buffer, ReadFrames.REQUEST_ROUTE_OFFSET, plan.routeId);
     LittleEndian.putLong(buffer, ReadFrames.REQUEST_EPOCH_OFFSET, epoch);
     buffer[ReadFrames.REQUEST_FLAGS_OFFSET] =
-        attempt.skipsPending ? ReadFrames.FLAG_SKIP_PENDING : 0;
+        (byte)
+            ((attempt.skipsPending ? ReadFrames.FLAG_SKIP_PENDING : 0)
+                | (attempt.call.isDiagnostic ? ReadFrames.FLAG_DIAGNOSTIC : 0));
     int position = ReadFrames.REQUEST_HEADER_BYTES;
     int groupIndex = -1;
     int keyCountOffset = 0;

@@ -24,7 +24,8 @@ public final class VectorRoutes {
       String manifest,
       List<Map<String, Object>> entities,
       @Nullable List<String> features,
-      boolean explain) {}
+      boolean explain,
+      boolean diagnostic) {}
 
   private record ViewVectorsBody(List<Map<String, Object>> entities, boolean explain) {}
 
@@ -55,7 +56,9 @@ public final class VectorRoutes {
     FeatureSelection selection =
         body.features() == null ? null : new FeatureSelection(body.features(), Map.of());
     FeatureReader reader = readers.findReader(deployment, manifestId, selection, mayBlock);
-    return reader == null ? null : prepareRead(request, reader, entities, body.explain());
+    return reader == null
+        ? null
+        : prepareRead(request, reader, entities, body.explain(), body.diagnostic());
   }
 
   private byte[] readViewVectors(ApiRequest request) {
@@ -63,7 +66,7 @@ public final class VectorRoutes {
     ViewVectorsBody body = request.parseBody(ViewVectorsBody.class);
     List<Map<String, Object>> entities = requireField("entities", body.entities());
     try (FeatureReader reader = client.openReadyViewReader(view.name(), view.number())) {
-      return prepareRead(request, reader, entities, body.explain()).execute();
+      return prepareRead(request, reader, entities, body.explain(), false).execute();
     }
   }
 
@@ -71,10 +74,14 @@ public final class VectorRoutes {
       ApiRequest request,
       FeatureReader reader,
       List<Map<String, Object>> entities,
-      boolean explain) {
+      boolean explain,
+      boolean isDiagnostic) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
     KeyBatch keys = reader.convertKeys(entities);
+    if (isDiagnostic) {
+      keys.markDiagnostic();
+    }
     Explainer explainer = explain ? new Explainer(client, reader, keys, request::addMemory) : null;
     return new PreparedRead<>(
         reader,

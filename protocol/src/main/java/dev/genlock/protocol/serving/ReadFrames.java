@@ -36,6 +36,9 @@ public final class ReadFrames {
    */
   public static final byte FLAG_SKIP_PENDING = 1;
 
+  /** Marks a read that no model makes, and that so does not count as a use of its route. */
+  public static final byte FLAG_DIAGNOSTIC = 2;
+
   /** The length of a skipped row, which has no bytes. */
   public static final int PENDING_ROW_LENGTH = -1;
 

@@ -120,7 +120,8 @@ final class ReadExecutor {
         LittleEndian.putLong(
             output, start + ReadFrames.REPLY_CLUSTER_TIME_OFFSET, clusterTimeMicros);
         sink.send(output, start, replyEnds[i] - start);
-        if (clusterTimeMicros - route.lastReadMicros.getPlain() > LAST_READ_RESOLUTION_MICROS) {
+        if (!planner.isDiagnostic[i]
+            && clusterTimeMicros - route.lastReadMicros.getPlain() > LAST_READ_RESOLUTION_MICROS) {
           route.lastReadMicros.setRelease(clusterTimeMicros);
         }
       }

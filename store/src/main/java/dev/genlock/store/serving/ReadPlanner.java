@@ -38,6 +38,7 @@ final class ReadPlanner {
   final @Nullable ServingRoute[] routes = new ServingRoute[MAX_REQUEST_COUNT];
   final ReadExecutor.ReplySink[] sinks = new ReadExecutor.ReplySink[MAX_REQUEST_COUNT];
   final int[] lookupEnds = new int[MAX_REQUEST_COUNT];
+  final boolean[] isDiagnostic = new boolean[MAX_REQUEST_COUNT];
   private final boolean[] skipsPending = new boolean[MAX_REQUEST_COUNT];
   int requestCount;
 
@@ -145,6 +146,8 @@ final class ReadPlanner {
     requestIds[requestCount] = ReadExecutor.getRequestId(buffer, offset);
     routes[requestCount] = route;
     sinks[requestCount] = sink;
+    isDiagnostic[requestCount] =
+        (buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET] & ReadFrames.FLAG_DIAGNOSTIC) != 0;
     skipsPending[requestCount] =
         (buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET] & ReadFrames.FLAG_SKIP_PENDING) != 0;
     lookupEnds[requestCount++] = lookupCount;

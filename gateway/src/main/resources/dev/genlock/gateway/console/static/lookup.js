@@ -33,7 +33,8 @@ async function fetchActiveManifest(deployment) {
 
 async function readVector(deployment, manifestId, keys) {
   const manifest = manifestId || (await fetchActiveManifest(deployment));
-  const reply = await postVectors({ deployment, manifest, entities: [Object.fromEntries(keys)], explain: true });
+  const entities = [Object.fromEntries(keys)];
+  const reply = await postVectors({ deployment, manifest, entities, explain: true, diagnostic: true });
   const [vector] = reply.vectors;
   const description = [
     "Read ",
