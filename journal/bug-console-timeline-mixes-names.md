@@ -6,7 +6,7 @@
 
 **Cause.** The history names its subjects without their kind.
 
-**Fix.** A page omits the entries whose action or form of subject belongs to another kind. `apply` and `gc` name both kinds, and the stored entries do not tell which, so they appear on both pages.
+**Fix.** A page omits the entries whose action or form of subject belongs to another kind. `apply` and `gc` name both kinds, so from cluster version 3 on their entries store the kind of each subject. Earlier ones appear on both pages.
 
 **Test.** `ConsoleEndToEndTest.timelineOfASourceOmitsTheChangesOfAViewWithItsName`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Since the fix of `python-dry-run-registers-manifest` a dry run registers nothing, as in the command line.
 
-**Fix.** The changelog and the manual name the step, `manifest import`. The behaviour is unchanged.
+**Fix.** A dry run carries its unregistered manifests. The query `PreviewRollout` imports them into the working copy on which the gates run, and logs nothing. The command line uses it too.
 
-**Test.** None is new.
+**Test.** `test_dry_run_checks_an_unregistered_manifest`.
 
-**Cost.** One more command in a pipeline that promotes between clusters.
+**Cost.** One more request. It needs gateways, stores and a registry leader of 0.3.0.

@@ -1,6 +1,8 @@
 """Readers of unusual manifests, and of manifests whose routes change."""
 
 import json
+import urllib.error
+import urllib.request
 
 import pytest
 
@@ -114,3 +116,20 @@ def test_dry_run_does_not_register_the_manifest(client, monkeypatch):
     client.promote_manifest("dry", manifest, dry_run=True)
 
     assert paths == ["/v1/promotions?dry_run=true"]
+
+
+def test_dry_run_checks_an_unregistered_manifest(client, cluster, tmp_path):
+    body = b'{"features": ["unregistered=by_nothing@1:x"]}'
+    with urllib.request.urlopen(cluster.url + "/v1/manifests?dry_run=true", body) as reply:
+        manifest = genlock.Manifest.from_json(reply.read().decode())
+    manifest.write(tmp_path / "model.json")
+    edited = genlock.Manifest.from_json(manifest.json_text.replace("by_nothing", "absent"))
+
+    client.promote_manifest("unregistered", manifest, dry_run=True)
+    cluster.run("promote", f"unregistered={tmp_path / 'model.json'}", "--dry-run")
+
+    with pytest.raises(genlock.GenlockError, match="INVALID_ARGUMENT"):
+        client.promote_manifest("unregistered", edited, dry_run=True)
+    with pytest.raises(urllib.error.HTTPError, match="404") as failure:
+        urllib.request.urlopen(f"{cluster.url}/v1/manifests/{manifest.id}")
+    failure.value.close()

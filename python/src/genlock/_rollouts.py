@@ -103,7 +103,13 @@ async def route_manifest(
         document = {"manifest": json.loads(manifest.json_text)}
         manifest_id = (await connection.call_http("/v1/manifests", document, options.timeout))["id"]
     body = {"deployments": {deployment: manifest_id}, "min_coverage": min_coverage}
-    return await change_routes(connection, path, body, options)
+    try:
+        return await change_routes(connection, path, body, options)
+    except GenlockError as error:
+        if not options.dry_run or error.code != "NOT_FOUND":
+            raise
+    manifests = [json.loads(manifest.json_text)]
+    return await change_routes(connection, path, {**body, "manifests": manifests}, options)
 
 
 async def change_routes(

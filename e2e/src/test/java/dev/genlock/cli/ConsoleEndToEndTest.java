@@ -25,7 +25,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -220,7 +219,6 @@ class ConsoleEndToEndTest {
   /** Its deployment changes the counts that other tests expect. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @ExpectedToFail("console-lookup-counts-as-read")
   void lookupDoesNotBlockTheDeletionOfItsDeployment() throws IOException {
     gateway.promote("unused", "view_001@1:time");
     browser.findElement(By.id("sign-out")).click();
@@ -450,8 +448,10 @@ class ConsoleEndToEndTest {
     assertThat(getRows("Timeline"))
         .anyMatch(row -> row.contains("apply"))
         .noneMatch(row -> row.contains("stop"));
+    assertThat(getRows("Timeline")).filteredOn(row -> row.contains("apply")).hasSize(1);
     openPath("views/stats");
     waitUntilAsserted(() -> assertThat(getRows("Timeline")).anyMatch(row -> row.contains("stop")));
+    assertThat(getRows("Timeline")).filteredOn(row -> row.contains("apply")).hasSize(1);
   }
 
   @Test

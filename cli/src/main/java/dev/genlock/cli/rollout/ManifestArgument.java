@@ -28,17 +28,18 @@ public record ManifestArgument(String id, @Nullable JsonNode contents) {
     return gateway.post("/v1/manifests", Map.of("manifest", Objects.requireNonNull(contents)));
   }
 
-  void registerIfUnknown(GatewayClient gateway) {
+  boolean needsRegistration(GatewayClient gateway) {
     if (contents == null) {
-      return;
+      return false;
     }
     try {
       gateway.get("/v1/manifests/" + id);
+      return false;
     } catch (GenlockException error) {
       if (error.getCode() != ErrorCode.NOT_FOUND) {
         throw error;
       }
-      register(gateway);
+      return true;
     }
   }
 }

@@ -1,15 +1,30 @@
 package dev.genlock.cli.rollout;
 
 import dev.genlock.cli.command.ChangeCommand;
+import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.protocol.admin.RolloutReply;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A command that changes routes, and reports the resulting manifests of each deployment. */
 abstract class RolloutCommand extends ChangeCommand {
-  final void runRollout(String path, Object body, String description) {
+  private final Set<JsonNode> unregisteredManifests = new LinkedHashSet<>();
+
+  final void runRollout(String path, Object request, String description) {
+    Object body = request;
+    if (!unregisteredManifests.isEmpty()) {
+      body =
+          Output.MAPPER
+              .<ObjectNode>valueToTree(request)
+              .putPOJO("manifests", unregisteredManifests);
+    }
     printReply(
         sendChange(path, body), RolloutReply.class, reply -> formatRoutes(description, reply));
   }
@@ -30,8 +45,12 @@ abstract class RolloutCommand extends ChangeCommand {
     Map<String, String> manifestIds = new LinkedHashMap<>();
     manifests.forEach(
         (deployment, manifest) -> {
-          if (!dryRun) {
-            manifest.registerIfUnknown(getGateway());
+          if (manifest.needsRegistration(getGateway())) {
+            if (dryRun) {
+              unregisteredManifests.add(Objects.requireNonNull(manifest.contents()));
+            } else {
+              manifest.register(getGateway());
+            }
           }
           manifestIds.put(deployment, manifest.id());
         });

@@ -129,6 +129,7 @@ class RoleMatrixTest {
       ADMIN StopView+force BackfillView+force RetireView+force RetireSource+force
       REGISTER CreateManifest ImportManifest
       DEPLOY Admit PromoteDeployments PromoteView Rollback RevokeManifest DeleteDeployment
+      DEPLOY PreviewRollout
       DEPLOY_ALL PromoteView+all Rollback+all RevokeManifest+all
       DESCRIBE_SOURCE GetSource GetDataVersions
       DESCRIBE_MANIFEST GetManifest
@@ -505,6 +506,7 @@ class RoleMatrixTest {
       case "Map" -> Map.of();
       case "Instant" -> Instant.EPOCH;
       case "Manifest" -> manifest;
+      case "Rollout" -> new AdminRequest.Admit(Map.of("eta", manifest.id()), null);
       case "Pin" -> Keyspace.Pin.NONE;
       default -> null;
     };

@@ -42,7 +42,10 @@ public final class AdminRoutes {
   private record ManifestBody(
       @Nullable List<String> features, boolean allowDifferences, @Nullable JsonNode manifest) {}
 
-  private record AdmissionBody(Map<String, String> deployments, @Nullable Double minCoverage) {}
+  private record AdmissionBody(
+      Map<String, String> deployments,
+      @Nullable Double minCoverage,
+      @Nullable List<JsonNode> manifests) {}
 
   private record RollbackBody(
       @Nullable List<String> deployments,
@@ -57,7 +60,8 @@ public final class AdminRoutes {
       @Nullable Object deployments,
       @Nullable String view,
       @Nullable Integer generation,
-      @Nullable Double minCoverage) {}
+      @Nullable Double minCoverage,
+      @Nullable List<JsonNode> manifests) {}
 
   private interface GenerationChange {
     AdminRequest<?> create(String name, int generation, boolean force);
@@ -225,12 +229,28 @@ public final class AdminRoutes {
     if (body.features() != null) {
       throw invalidArgument("the fields features and manifest are mutually exclusive");
     }
+    return new AdminRequest.ImportManifest(convertManifest("manifest", manifest));
+  }
+
+  private static Manifest convertManifest(String field, JsonNode manifest) {
     try {
-      return new AdminRequest.ImportManifest(
-          Manifest.fromJson(JsonCodec.getMapper().writeValueAsBytes(manifest)));
+      return Manifest.fromJson(JsonCodec.getMapper().writeValueAsBytes(manifest));
     } catch (GenlockException e) {
-      throw e.withContext("field manifest");
+      throw e.withContext("field " + field);
     }
+  }
+
+  private static AdminRequest<?> addManifests(
+      ApiRequest request, AdminRequest.Rollout rollout, @Nullable List<JsonNode> manifests) {
+    if (manifests == null) {
+      return rollout;
+    } else if (!request.getAdminOptions().dryRun()) {
+      throw invalidArgument(
+          "field manifests needs dry_run=true; register them with POST /v1/manifests");
+    }
+    return new AdminRequest.PreviewRollout(
+        rollout,
+        manifests.stream().map(manifest -> convertManifest("manifests", manifest)).toList());
   }
 
   private static AdminRequest<?> parseRevocation(ApiRequest request) {
@@ -242,8 +262,10 @@ public final class AdminRoutes {
 
   private static AdminRequest<?> parseAdmission(ApiRequest request) {
     AdmissionBody body = request.parseBody(AdmissionBody.class);
-    return new AdminRequest.Admit(
-        requireField("deployments", body.deployments()), body.minCoverage());
+    return addManifests(
+        request,
+        new AdminRequest.Admit(requireField("deployments", body.deployments()), body.minCoverage()),
+        body.manifests());
   }
 
   private static AdminRequest<?> parseRollback(ApiRequest request) {
@@ -260,7 +282,10 @@ public final class AdminRoutes {
       }
       Map<String, String> manifestIds = new LinkedHashMap<>();
       deployments.forEach((name, id) -> manifestIds.put(requireText(name), requireText(id)));
-      return new AdminRequest.PromoteDeployments(manifestIds, body.minCoverage());
+      return addManifests(
+          request,
+          new AdminRequest.PromoteDeployments(manifestIds, body.minCoverage()),
+          body.manifests());
     }
     GenerationName view =
         new GenerationName(
@@ -271,7 +296,10 @@ public final class AdminRoutes {
     } else if (body.deployments() != null) {
       throw invalidArgument("with the field view, deployments must be an array of names");
     }
-    return new AdminRequest.PromoteView(view.name(), view.number(), names, body.minCoverage());
+    return addManifests(
+        request,
+        new AdminRequest.PromoteView(view.name(), view.number(), names, body.minCoverage()),
+        body.manifests());
   }
 
   private static String requireText(@Nullable Object element) {

@@ -51,6 +51,9 @@ public final class AccessPolicy {
       principal.checkRegisterManifest();
     } else if (request instanceof AdminRequest.Rollout rollout) {
       principal.checkDeploy(findDeploymentNames(rollout));
+    } else if (request instanceof AdminRequest.PreviewRollout preview) {
+      principal.checkRegisterManifest();
+      checkRequest(principal, preview.rollout());
     } else if (request instanceof AdminRequest.DeleteDeployment delete) {
       principal.checkDeploy(List.of(delete.deployment()));
     } else {

@@ -180,6 +180,14 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /** The dry run of {@code rollout} as if {@code manifests} had been imported. */
+  record PreviewRollout(Rollout rollout, List<Manifest> manifests) implements Query<RolloutReply> {
+    @Override
+    public Class<RolloutReply> getReplyType() {
+      return RolloutReply.class;
+    }
+  }
+
   /**
    * Moves the routes whose manifests accept a view generation.
    *

@@ -38,6 +38,8 @@ public record HistoryReply(List<Entry> entries) {
    * @param subjects the generations, deployments and manifests that it changed
    * @param manifestIndexes for each subject, the index of the subject that is its manifest, or -1.
    *     Stored with rollouts, because a summary lists only a few deployments; null in replies.
+   * @param subjectKinds {@code source} or {@code view} for each subject, if the action can have
+   *     both. Stored from cluster version 3 on.
    */
   public record Entry(
       long epoch,
@@ -46,5 +48,6 @@ public record HistoryReply(List<Entry> entries) {
       String action,
       String summary,
       List<String> subjects,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> manifestIndexes) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> manifestIndexes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> subjectKinds) {}
 }

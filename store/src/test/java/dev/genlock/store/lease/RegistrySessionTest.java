@@ -77,6 +77,7 @@ class RegistrySessionTest {
             HistoryReply.NODE_FAILED,
             "node",
             List.of("node"),
+            null,
             null);
     CompletableFuture<String> outcome = new CompletableFuture<>();
     AtomicInteger registrationCount = new AtomicInteger();
@@ -121,6 +122,7 @@ class RegistrySessionTest {
             HistoryReply.NODE_FAILED,
             "node",
             List.of("node"),
+            null,
             null);
     AtomicInteger leaseRequestCount = new AtomicInteger();
     Function<NodeMessage, RegistryMessage> registry =

@@ -23,7 +23,7 @@ const ACTION_STYLES = {
   "node returned": "success",
 };
 
-// Sources, views and deployments have separate names, and only its action tells an entry's kind.
+// Sources, views and deployments have separate names, and an entry without subject_kinds has those of its action.
 const ROLLOUT_ACTIONS = ["admit", "promote", "rollback", "rollback, revoke", "revoke"];
 const KINDS_BY_ACTION = new Map(
   [
@@ -36,8 +36,9 @@ const KINDS_BY_ACTION = new Map(
 
 /** Returns whether `entry` changed the source, view or deployment `name`. */
 function hasSubject(entry, kind, name) {
-  const isSubject = (subject) =>
-    kind === "deployments" ? subject === name : subject.startsWith(`${name}@`);
+  const isSubject = (subject, index) =>
+    (kind === "deployments" ? subject === name : subject.startsWith(`${name}@`)) &&
+    (!entry.subject_kinds || `${entry.subject_kinds[index]}s` === kind);
   const hasKind = KINDS_BY_ACTION.get(entry.action)?.includes(kind) ?? true;
   return hasKind && entry.subjects.some(isSubject);
 }

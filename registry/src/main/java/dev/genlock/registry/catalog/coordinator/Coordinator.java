@@ -315,6 +315,7 @@ public final class Coordinator {
           exporter.exportCatalog().thenApply(AdminCodec::encodeReply);
       case AdminRequest.GetCatalogPart get -> encodeReply(exporter.getPart(get));
       case AdminRequest.GetStatus get -> reportStatus(get);
+      case AdminRequest.PreviewRollout preview -> previewRollout(preview, options);
       case AdminRequest.BeginLoad begin -> beginLoad(begin, options.dryRun());
       case AdminRequest.Plan plan -> {
         AdminEnvelope dryRun = new AdminEnvelope(plan, AdminOptions.DEFAULT.withDryRun(true));
@@ -475,10 +476,8 @@ public final class Coordinator {
 
   private CompletableFuture<byte[]> executeRollout(
       AdminEnvelope call, AdminRequest.Rollout request) {
-    ShardSurvey.Scope scope = createScope(request);
-    return monitor
-        .surveyWithRetries(scope)
-        .thenCompose(first -> monitor.awaitRowsInFlight(scope, first))
+    ShardSurvey.Scope scope = createScope(leader.createEditor(), request);
+    return surveyRollout(scope)
         .thenCompose(
             evidence ->
                 execute(call, evidence.withRoutes(List.of()))
@@ -486,6 +485,50 @@ public final class Coordinator {
                     .thenApply(reply -> AdminCodec.decodeReply(request, reply))
                     .thenApply(new RouteUsage(evidence)::addProcessCounts))
         .thenApply(AdminCodec::encodeChangeReply);
+  }
+
+  private CompletableFuture<byte[]> previewRollout(
+      AdminRequest.PreviewRollout preview, AdminOptions options) {
+    return prepare(
+            editor ->
+                preview.manifests().stream()
+                    .map(manifest -> ManifestManager.importManifest(editor, manifest))
+                    .toList())
+        .thenCompose(
+            manifests ->
+                previewRollout(
+                    preview.rollout(),
+                    options,
+                    editor ->
+                        manifests.forEach(
+                            manifest -> ManifestManager.registerManifest(editor, manifest))));
+  }
+
+  private CompletableFuture<byte[]> previewRollout(
+      AdminRequest.Rollout request,
+      AdminOptions options,
+      Consumer<CatalogEditor> registerManifests) {
+    CatalogEditor editor = leader.createEditor();
+    registerManifests.accept(editor);
+    ShardSurvey.Scope scope = createScope(editor, request);
+    return surveyRollout(scope)
+        .thenCompose(
+            evidence ->
+                leader
+                    .previewOperation(
+                        new Command.Execute(request),
+                        evidence.withRoutes(List.of()),
+                        options,
+                        registerManifests)
+                    .thenApply(reply -> AdminCodec.decodeReply(request, reply))
+                    .thenApply(new RouteUsage(evidence)::addProcessCounts))
+        .thenApply(AdminCodec::encodeReply);
+  }
+
+  private CompletableFuture<Evidence> surveyRollout(ShardSurvey.Scope scope) {
+    return monitor
+        .surveyWithRetries(scope)
+        .thenCompose(first -> monitor.awaitRowsInFlight(scope, first));
   }
 
   /** A refused command changes nothing, but the lag that it found must outlast later writes. */
@@ -496,9 +539,9 @@ public final class Coordinator {
         : CompletableFuture.failedFuture(failure);
   }
 
-  private ShardSurvey.Scope createScope(AdminRequest.Rollout request) {
+  private ShardSurvey.Scope createScope(CatalogEditor editor, AdminRequest.Rollout request) {
     try {
-      RoutePlan plan = RoutePlanner.createPlan(leader.createEditor(), request);
+      RoutePlan plan = RoutePlanner.createPlan(editor, request);
       return new ShardSurvey.Scope(
           plan.getNeededSourceIds(),
           plan.getNeededViewIds(),

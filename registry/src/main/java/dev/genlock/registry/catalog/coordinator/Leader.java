@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -61,26 +62,39 @@ final class Leader {
   /** Commits a command, or previews it for a dry run, and returns the encoded reply. */
   CompletableFuture<byte[]> execute(
       Command.Operation operation, Evidence evidence, AdminOptions options, String requestHash) {
-    long id = host.getLoop().getRandom().nextLong();
-    Command command =
-        new Command(
-            id,
-            options,
-            requestHash,
-            rollbackWindowMicros,
-            evidence,
-            operation,
-            CatalogEditor.RULES_VERSION);
     if (options.dryRun()) {
-      return awaitBarrier()
-          .thenApply(
-              _ ->
-                  stateMachine.previewCommand(
-                      command, host.getImage(), host.getClusterTimeMicros()));
+      return previewOperation(operation, evidence, options, _ -> {});
     }
+    Command command = createCommand(operation, evidence, options, requestHash);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     host.submit(command.encode(), reply::complete, reply::completeExceptionally);
     return reply;
+  }
+
+  /** Returns the reply of a dry run, on a working copy that {@code setUp} has edited. */
+  CompletableFuture<byte[]> previewOperation(
+      Command.Operation operation,
+      Evidence evidence,
+      AdminOptions options,
+      Consumer<CatalogEditor> setUp) {
+    Command command = createCommand(operation, evidence, options.withDryRun(true), "");
+    return awaitBarrier()
+        .thenApply(
+            _ ->
+                stateMachine.previewCommand(
+                    command, host.getImage(), host.getClusterTimeMicros(), setUp));
+  }
+
+  private Command createCommand(
+      Command.Operation operation, Evidence evidence, AdminOptions options, String requestHash) {
+    return new Command(
+        host.getLoop().getRandom().nextLong(),
+        options,
+        requestHash,
+        rollbackWindowMicros,
+        evidence,
+        operation,
+        CatalogEditor.RULES_VERSION);
   }
 
   /** Completes once the state includes everything that was committed before this call. */

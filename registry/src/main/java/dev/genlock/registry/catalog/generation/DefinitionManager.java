@@ -52,6 +52,7 @@ public final class DefinitionManager {
   private final Map<String, Set<String>> deploymentsByView = new HashMap<>();
   private final Map<List<Integer>, List<DefinitionChange>> changesBySourceIds = new HashMap<>();
   private final List<String> changedNames = new ArrayList<>();
+  private final List<String> changedKinds = new ArrayList<>();
   private @Nullable Map<String, List<ViewGeneration>> undeclaredViews;
 
   /**
@@ -87,7 +88,7 @@ public final class DefinitionManager {
       memory.checkFits("the backfill");
     }
     if (!changedNames.isEmpty()) {
-      editor.recordChange("apply", Messages.formatList(changedNames), changedNames);
+      editor.recordGenerationChange("apply", changedNames, changedKinds);
     }
     return new DefinitionsReply(
         editor.getEpoch(), sources, views, memory.getRequiredBytes(), memory.getAvailableBytes());
@@ -204,6 +205,7 @@ public final class DefinitionManager {
       GenerationManager.markWaitingViewsReady(editor);
     }
     changedNames.add(editor.getSourceName(source.id()));
+    changedKinds.add("source");
   }
 
   static void createProgress(CatalogEditor editor, SourceGeneration source) {
@@ -273,6 +275,7 @@ public final class DefinitionManager {
                   sourceId,
                   PackedValue.pack(checked.body())));
       changedNames.add(generationName.toString());
+      changedKinds.add("view");
     }
     editor.views = editor.views.withCurrent(view.id());
     boolean created = existing == null;

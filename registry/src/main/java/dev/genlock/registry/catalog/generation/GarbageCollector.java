@@ -78,7 +78,13 @@ public final class GarbageCollector {
             .map(generation -> generation.name() + "@" + generation.generation())
             .toList();
     if (!retiredNames.isEmpty()) {
-      editor.recordChange("gc", Messages.formatList(retiredNames), retiredNames);
+      editor.recordGenerationChange(
+          "gc",
+          retiredNames,
+          generations.stream()
+              .filter(GarbageReply.Generation::retired)
+              .map(GarbageReply.Generation::kind)
+              .toList());
     }
     if (editor.rulesVersion == 0) {
       return new GarbageReply(editor.getEpoch(), 0, generations, 0, List.of());

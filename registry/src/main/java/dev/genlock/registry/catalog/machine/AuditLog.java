@@ -66,6 +66,7 @@ final class AuditLog {
             action,
             Messages.formatList(nodeIds),
             nodeIds,
+            null,
             null));
   }
 
@@ -107,7 +108,8 @@ final class AuditLog {
                         entry.action(),
                         subject == null ? entry.summary() : formatSummary(entry, subject),
                         entry.subjects(),
-                        null))
+                        null,
+                        entry.subjectKinds()))
             .toList());
   }
 

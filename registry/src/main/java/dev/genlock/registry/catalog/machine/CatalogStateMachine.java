@@ -47,6 +47,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +159,8 @@ public final class CatalogStateMachine {
               change.action(),
               change.summary(),
               change.subjects(),
-              change.manifestIndexes()));
+              change.manifestIndexes(),
+              change.subjectKinds()));
     }
     return reply;
   }
@@ -171,10 +173,12 @@ public final class CatalogStateMachine {
   }
 
   /** Returns the encoded reply that a command would get now, and changes nothing. */
-  public byte[] previewCommand(Command command, ClusterImage image, long nowMicros) {
+  public byte[] previewCommand(
+      Command command, ClusterImage image, long nowMicros, Consumer<CatalogEditor> setUp) {
     CatalogEditor editor =
         new CatalogEditor(
             state, new ImageEditor(image), nowMicros, command.rollbackWindowMicros(), true);
+    setUp.accept(editor);
     return AdminCodec.encodeReply(executeCommand(command, editor));
   }
 

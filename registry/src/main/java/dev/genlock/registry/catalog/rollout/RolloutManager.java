@@ -123,6 +123,6 @@ public final class RolloutManager {
             .map(subject -> indexes.getOrDefault(manifestIds.get(subject), -1))
             .toList();
     editor.recordChange(
-        new CatalogEditor.Change(action, summary, List.copyOf(subjects), manifestIndexes));
+        new CatalogEditor.Change(action, summary, List.copyOf(subjects), manifestIndexes, null));
   }
 }

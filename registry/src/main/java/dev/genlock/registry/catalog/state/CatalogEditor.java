@@ -7,6 +7,7 @@ import dev.genlock.core.definition.ViewBody;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageEditor;
@@ -86,7 +87,8 @@ public final class CatalogEditor {
       String action,
       String summary,
       List<String> subjects,
-      @Nullable List<Integer> manifestIndexes) {}
+      @Nullable List<Integer> manifestIndexes,
+      @Nullable List<String> subjectKinds) {}
 
   /** Creates a working copy. With {@code dryRun}, {@link #getEpoch} ignores the changes. */
   public CatalogEditor(
@@ -157,7 +159,18 @@ public final class CatalogEditor {
   }
 
   public void recordChange(String action, String summary, Collection<String> subjects) {
-    recordChange(new Change(action, summary, List.copyOf(subjects), null));
+    recordChange(new Change(action, summary, List.copyOf(subjects), null, null));
+  }
+
+  /** Records a change of generations. {@code kinds} has "source" or "view" for each name. */
+  public void recordGenerationChange(String action, List<String> names, List<String> kinds) {
+    recordChange(
+        new Change(
+            action,
+            Messages.formatList(names),
+            List.copyOf(names),
+            null,
+            image.hasClusterVersion(ClusterVersion.RELEASE_0_3) ? List.copyOf(kinds) : null));
   }
 
   public void recordChange(Change change) {
