@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A salvage reads the saved layout, so a change must not take effect before a node has saved it.
@@ -42,6 +43,37 @@ class SavedLayoutTest extends SourceClusterFixture {
     assertThat(findNewestSavedImage().rosters().values())
         .isNotEmpty()
         .allMatch(roster -> roster.findVoter("store-1") == null);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-serves-dropped-source")
+  void writtenSourceIsSaved() {
+    startCluster(3);
+
+    awaitResult(createSource("refunds").writeAsync(createRows(0, 1, "value")));
+
+    assertThat(findNewestSavedImage().sources()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-serves-dropped-source")
+  void retirementOfASourceIsSavedBeforeTheNextEntry() {
+    startCluster(3);
+    replaceRows();
+    callAdmin(new AdminRequest.RetireView("orders_view", 1, true));
+    runForMillis(10_000);
+    List<Double> commitCounts = listCommitCounts();
+
+    var _ = client.callAdminAsync(new AdminRequest.RetireSource("orders", 1, true));
+    runUntil(() -> !listCommitCounts().equals(commitCounts));
+
+    assertThat(findNewestSavedImage().sources()).isEmpty();
+  }
+
+  private List<Double> listCommitCounts() {
+    return cluster.storeServers.stream()
+        .map(store -> store.getCount("genlock.store.commits"))
+        .toList();
   }
 
   private ClusterImage findNewestSavedImage() {

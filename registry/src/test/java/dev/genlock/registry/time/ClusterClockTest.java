@@ -6,6 +6,7 @@ import dev.genlock.registry.testing.ManualLoop;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
@@ -76,6 +77,34 @@ class ClusterClockTest {
     exchange(0L, 0L);
 
     assertThat(clock.getTimeMicros()).isGreaterThanOrEqualTo(ManualLoop.START_MICROS + HOUR_MICROS);
+  }
+
+  @Test
+  @ExpectedToFail("cluster-time-corrects-slowly-under-writes")
+  void ownCommitsDoNotUndoACorrection() {
+    exchange(0L, 0L);
+    loop.setWallErrorMicros(-2_000_000);
+
+    for (int step = 0; step < 4; step++) {
+      loop.pauseForMillis(1000);
+      long entryMicros = clock.getTimeMicros();
+      exchange(-2_000_000L, 0L);
+      clock.observeCommittedTime(entryMicros);
+    }
+
+    assertThat(getErrorMicros()).isEqualTo(-2_000_000);
+  }
+
+  @Test
+  void advancesFromACommittedTimeThatIsAheadOfAllWallClocks() {
+    clock.observeCommittedTime(loop.getTrueTimeMicros() + HOUR_MICROS);
+    exchange(0L, 0L);
+    long entryMicros = clock.getTimeMicros();
+    clock.observeCommittedTime(entryMicros);
+
+    exchange(0L, 0L);
+
+    assertThat(clock.getTimeMicros()).isGreaterThan(entryMicros);
   }
 
   @Test
