@@ -61,7 +61,11 @@ public final class ClusterClock {
 
   /** Keeps the clock at or after the time of a committed log entry. */
   public void observeCommittedTime(long timeMicros) {
-    minimumTimeMicros = Math.max(minimumTimeMicros, timeMicros);
+    if (timeMicros <= minimumTimeMicros) {
+      // A time that this clock has shown must not undo a later correction.
+      return;
+    }
+    minimumTimeMicros = timeMicros;
     if (isKnown()) {
       offsetMicros = Math.max(offsetMicros, timeMicros - getMonotonicMicros());
     }
@@ -101,6 +105,9 @@ public final class ClusterClock {
       offsetMicros = Math.max(chooseOffset(offsets), slowestOffset);
     } else {
       offsetMicros = chooseInitialOffset(offsets);
+      if (isKnown()) {
+        offsetMicros = Math.max(minimumTimeMicros, nowMicros + offsetMicros) - nowMicros;
+      }
     }
     adjustedMicros = nowMicros;
   }

@@ -6,7 +6,6 @@ import dev.genlock.registry.testing.ManualLoop;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
@@ -80,7 +79,6 @@ class ClusterClockTest {
   }
 
   @Test
-  @ExpectedToFail("cluster-time-corrects-slowly-under-writes")
   void ownCommitsDoNotUndoACorrection() {
     exchange(0L, 0L);
     loop.setWallErrorMicros(-2_000_000);
