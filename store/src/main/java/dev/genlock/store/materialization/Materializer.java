@@ -67,6 +67,7 @@ public final class Materializer {
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
   private final RoundScheduler rounds;
+  private int unsavedLayoutCount;
   private long nextReportNanos;
   private long earliestReportNanos;
 
@@ -103,6 +104,13 @@ public final class Materializer {
 
   /** Follows a new image, after the replicas have. */
   public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
+    if (deltas.stream().anyMatch(this::changesRetainedRows)) {
+      // A salvage interprets the next entries by the saved layout.
+      unsavedLayoutCount++;
+      session
+          .getSavedLayout()
+          .runWhenSaved(image.epoch(), () -> loop.execute(this::handleSavedLayout));
+    }
     generations.update(image, deltas);
     if (node.erasures.update(image, deltas)
         || deltas.stream().anyMatch(delta -> !delta.keyspaces().isEmpty())) {
@@ -119,6 +127,31 @@ public final class Materializer {
         schedule(writer);
       }
     }
+  }
+
+  /** Returns whether {@code delta} adds or removes a source, or changes a retention. */
+  private boolean changesRetainedRows(ImageDelta delta) {
+    return delta.fromEpoch() == 0
+        || !delta.sources().removed().isEmpty()
+        || delta.sources().updated().stream()
+            .anyMatch(
+                source -> {
+                  IndexedSource previous = generations.findSource(source.id());
+                  return previous == null
+                      || !Objects.equals(
+                          previous.generation().definition().retention(),
+                          source.definition().retention());
+                });
+  }
+
+  private void handleSavedLayout() {
+    unsavedLayoutCount--;
+    writers.values().forEach(this::schedule);
+  }
+
+  /** Returns whether entries must wait until the layout is on this node's disk. */
+  boolean awaitsLayout() {
+    return unsavedLayoutCount > 0;
   }
 
   /** Starts the sweeps that are due, resumes work that waited for memory, and reports on it. */

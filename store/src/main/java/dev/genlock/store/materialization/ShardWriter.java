@@ -102,7 +102,7 @@ final class ShardWriter implements Primary.Listener {
   }
 
   boolean hasWork() {
-    return primary.isIdle() && producer.hasWork();
+    return primary.isIdle() && producer.hasWork() && !materializer.awaitsLayout();
   }
 
   boolean hasFullBatch(BatchLimits limits) {
