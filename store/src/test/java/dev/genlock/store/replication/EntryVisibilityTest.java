@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * At time 0 a reader receives entry 2 of term 1 from the primary "a". Its witnesses are "b" and
@@ -178,6 +179,18 @@ class EntryVisibilityTest {
     assertThat(isPending()).isFalse();
     fixture.advanceTo(296 * MILLI_NANOS);
     assertThat(isPending()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-reference-stalls-shard")
+  void lateDecisionIsAppliedAlthoughItsReferenceClockIsGone() {
+    deliverWithClockSample(new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, false));
+    fixture.advanceTo(11_000 * MILLI_NANOS);
+
+    fixture.deliverMessage("a", new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, true));
+    fixture.advanceTo(11_100 * MILLI_NANOS);
+
+    assertThat(getCommitIndex()).isEqualTo(2);
   }
 
   @Test
