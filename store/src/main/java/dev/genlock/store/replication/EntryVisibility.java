@@ -66,8 +66,14 @@ final class EntryVisibility {
             && (next.isDecided() || next.visibleAt().isAfter(current.visibleAt())))) {
       recordLateness();
       schedule = next;
-      reference =
+      ReferenceInterval tracked =
           context.session.getReferenceClocks().trackReference(next.visibleAt().referenceId());
+      // The node forgets an unused interval, but its reference may never answer again.
+      if (tracked.isKnown()
+          || reference == null
+          || reference.getReferenceId() != tracked.getReferenceId()) {
+        reference = tracked;
+      }
       restartTimer();
     }
     return true;

@@ -22,7 +22,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * At time 0 a reader receives entry 2 of term 1 from the primary "a". Its witnesses are "b" and
@@ -182,7 +181,6 @@ class EntryVisibilityTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-reference-stalls-shard")
   void lateDecisionIsAppliedAlthoughItsReferenceClockIsGone() {
     deliverWithClockSample(new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, false));
     fixture.advanceTo(11_000 * MILLI_NANOS);
