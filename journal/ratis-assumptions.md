@@ -14,6 +14,8 @@ The sources of `ratis-server`, `ratis-server-api`, `ratis-grpc` and `ratis-commo
 | Every pause of the state machine ends | `ServerState.installSnapshot` | [Not that of an abandoned installation](bug-abandoned-installation-ends-snapshots.md) |
 | An election ends within its timeout | `LeaderElection.waitForResults` starts the timer after the requests are submitted | [A vote could outlast the gate's wait](bug-forgotten-vote-elects-second-leader.md) |
 
+Two more were found on separate processes: a leader [never replaces a stalled channel](bug-no-election-after-healed-cut.md#the-leaders-channels), and [repeats a refused snapshot without a delay](bug-refused-snapshot-exhausts-leader-heap.md).
+
 ## Confirmed by reading
 
 | Assumption | Source |

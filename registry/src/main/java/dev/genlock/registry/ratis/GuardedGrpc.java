@@ -7,10 +7,12 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -41,6 +43,8 @@ public final class GuardedGrpc implements RpcType {
   private static final String GUARD_KEY = "genlock.guard";
   private static final Logger LOGGER = LoggerFactory.getLogger(GuardedGrpc.class);
   private static final long APPENDER_RESTART_DELAY_NANOS = 100_000_000L;
+  private static final long SNAPSHOT_CHUNK_TIMEOUT_NANOS =
+      GrpcConfigKeys.Server.INSTALL_SNAPSHOT_REQUEST_TIMEOUT_DEFAULT.toLong(TimeUnit.NANOSECONDS);
 
   /** Selects this transport in {@code properties}, and returns the parameters that it needs. */
   static Parameters configure(RaftProperties properties, RpcGuard guard) {
@@ -146,6 +150,32 @@ public final class GuardedGrpc implements RpcType {
       // The appender casts the server's transport to its own class, which the proxy is not.
       LogAppender appender =
           new GrpcLogAppender(division, state, follower) {
+            private long nextSnapshotNanos = System.nanoTime();
+            private boolean needsSnapshot;
+
+            // Ratis 3.2.2 repeats a refused snapshot at once, but retains the chunks of each
+            // attempt until their timeout. That would exhaust the heap.
+            @Override
+            public @Nullable SnapshotInfo shouldInstallSnapshot() {
+              SnapshotInfo snapshot = findNeededSnapshot();
+              needsSnapshot = snapshot != null;
+              if (snapshot == null) {
+                return null;
+              }
+              if (System.nanoTime() - nextSnapshotNanos < 0) {
+                LockSupport.parkNanos(APPENDER_RESTART_DELAY_NANOS);
+                return null;
+              }
+              nextSnapshotNanos = System.nanoTime() + SNAPSHOT_CHUNK_TIMEOUT_NANOS;
+              return snapshot;
+            }
+
+            @Override
+            public AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+                throws RaftLogIOException {
+              return super.newAppendEntriesRequest(callId, heartbeat || needsSnapshot);
+            }
+
             @Override
             public GrpcServicesImpl getServerRpc() {
               return unguarded;
@@ -154,8 +184,7 @@ public final class GuardedGrpc implements RpcType {
             // Ratis 3.2.2 tries to append the first entry of a purged log, although the request
             // must
             // name the term of the entry before it.
-            @Override
-            public @Nullable SnapshotInfo shouldInstallSnapshot() {
+            private @Nullable SnapshotInfo findNeededSnapshot() {
               SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
               long nextIndex = follower.getNextIndex();
               boolean isPreviousPurged = nextIndex > 0 && nextIndex == getRaftLog().getStartIndex();

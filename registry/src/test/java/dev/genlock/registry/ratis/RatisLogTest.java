@@ -166,6 +166,26 @@ class RatisLogTest {
     }
   }
 
+  /** Ratis retains each attempt's chunks for 3 s, so frequent attempts exhaust the heap. */
+  @Test
+  void leaderDoesNotRepeatARefusedSnapshotWithEveryHeartbeat() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, 16)) {
+      int followerIndex = (group.waitForLeader() + 1) % 3;
+      group.stop(followerIndex);
+      IntStream.range(0, 100).forEach(number -> group.commit("entry " + number));
+
+      try (var follower = new SnapshotRefusingFollower(group.getConsensusPort(followerIndex))) {
+        TestGroup.waitUntil(() -> follower.snapshotCount.get() > 0);
+        int heartbeatCount = follower.heartbeatCount.get();
+        TestGroup.waitUntil(() -> follower.heartbeatCount.get() >= heartbeatCount + 10);
+
+        assertThat(follower.snapshotCount.get()).isLessThan(5);
+      }
+      group.start(followerIndex, false);
+      group.waitUntilAllApplied("entry 99");
+    }
+  }
+
   @Test
   void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
