@@ -1,4 +1,4 @@
-# A session that closes before its first checkpoint ends its lag (open)
+# A session that closes before its first checkpoint ends its lag
 
 **Found by** an independent tester of the Kafka connector.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A session has inputs only after a checkpoint, and only open sessions lag without one.
 
-**Fix.** None yet. An input without positions, created at the close, would turn the task's ordinary restart with positions into a gap, so the test also requires that this restart leaves none.
+**Fix.** Such a close leaves a placeholder input, which lags from the session's opening. A checkpoint with positions or a close with token 0 removes it. A checkpoint without positions turns it into a gap.
 
-**Test.** `InputContinuityTest.lateSessionWithoutACheckpointStillLagsAfterItsOwnClose` is expected to fail.
+**Test.** `InputContinuityTest.lateSessionWithoutACheckpointStillLagsAfterItsOwnClose` and `tokenZeroEndsTheLagOfASessionThatClosedWithoutACheckpoint`.
 
-**Cost.** None.
+**Cost.** A job that runs for longer than `max_lag` must checkpoint before it closes.

@@ -1,4 +1,4 @@
-# A corrected export is no progress if it is dated before the undone one (open)
+# A corrected export is no progress if it is dated before the undone one
 
 **Found by** an independent tester of the latest fixes of the gate.
 
@@ -6,6 +6,8 @@
 
 **Cause.** [The fix for reloaded exports](bug-reloaded-export-ends-later-gap.md) restores progress only for an equal date.
 
-**Fix.** None, for lack of time. The earlier fix stays, because its bug opened the gate.
+**Fix.** A replace load that is dated up to the undone one is progress at the time at which it would have arrived with the same delay. That is never after the undone one's arrival.
 
-**Test.** `OldSnapshotContinuityTest.correctedExportThatIsDatedJustBeforeTheUndoneOneEndsTheLag`, expected to fail.
+**Test.** `OldSnapshotContinuityTest.correctedExportThatIsDatedJustBeforeTheUndoneOneEndsTheLag`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# An evicted session resumes without a gap (open)
+# An evicted session resumes without a gap
 
 **Found by** a test that was written for an untried lead.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Its inputs are removed with it, so it looks like a new writer, whose start is not a gap.
 
-**Fix.** None. Keeping them would [fill the catalog](bug-closed-sessions-fill-catalog.md) again, as each job name has its own. A gap for every new name after an eviction would close the gate of every source with a name per job. Both were rejected by reasoning.
+**Fix.** An eviction keeps three numbers: a hash of the name, the least proven time and the least position. The name's next first checkpoint recreates its inputs from them, and the usual rules apply. Keeping the inputs would [fill the catalog](bug-closed-sessions-fill-catalog.md) again.
 
-**Test.** `InputContinuityTest.evictedSessionThatResumesAfterItsOwnPositionLeavesAGap`, expected to fail.
+**Test.** `InputContinuityTest.evictedSessionThatResumesAfterItsOwnPositionLeavesAGap`, `evictedSessionThatStatesNoStartLeavesAGapUntilItReplaysItsOutage` and `evictedSessionThatResumesWithoutPositionsLeavesAGap`.
+
+**Cost.** A writer that returns after more than `max_lag` has a gap unless its first checkpoint starts at or before that position, even if it kept its positions itself. A generation remembers the last 4,096 evicted writers. No bounded record can tell all of an unbounded set of names from new ones.

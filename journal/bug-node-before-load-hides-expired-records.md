@@ -1,4 +1,4 @@
-# A stream that starts between an export and its load hides expired records (open)
+# A stream that starts between an export and its load hides expired records
 
 **Found by** an independent tester of the latest fixes of the gate.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A load that is not current covers nothing, so no interval precedes the stream's first.
 
-**Fix.** None, for lack of time.
+**Fix.** Each input's start is [compared with the date of the loaded rows](bug-first-stream-starts-after-snapshot.md), in either order.
 
-**Test.** `ContinuityTest.initialSnapshotFromBeforeTheLateStartOfAStreamLeavesAGap`, expected to fail.
+**Test.** `ContinuityTest.initialSnapshotFromBeforeTheLateStartOfAStreamLeavesAGap`.
+
+**Cost.** If a generation's first load is an old file, and its stream started later at a position above 0, that is a gap.

@@ -1,4 +1,4 @@
-# The deletes of a restated snapshot with other entities are not missed (open)
+# The deletes of a restated snapshot with other entities are not missed
 
 **Found by** a review of the limits that earlier fixes admitted.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Their keys cannot be compared, so only as-of times are.
 
-**Fix.** None. Counting every such load would close the gate of a job that loads both generations in turn; that was rejected by reasoning. A later `--as-of` avoids it.
+**Fix.** Each generation has a logical clock. A replace load raises it to that of the generations with other entities, and by at least one if its as-of time has not advanced. Such a load that deletes rows makes the others lag until they reach its round. A job that loads both in turn gives both the same round. A data rollback restores the clock.
 
-**Test.** `DataVersionContinuityTest.deletesOfARestatedSnapshotWithOtherEntitiesAreMissed`, expected to fail.
+**Test.** `DataVersionContinuityTest.deletesOfARestatedSnapshotWithOtherEntitiesAreMissed` and `generationWithOtherEntitiesLagsExactlyWhileItLacksARestatedExport`.
+
+**Cost.** A repair of one generation that deletes rows needs a reload of the other. Their keys still cannot be compared, so a reload of each counts as the same export, whatever its files.

@@ -10,4 +10,4 @@
 
 **Test.** `DataVersionContinuityTest.viewThatWouldServeRowsWhichARetentionRemovedIsNotMaintained`, `onlyASnapshotFromAfterALongerRetentionBringsBackTheRemovedRows`, `longerRetentionLeavesAViewOpenForWhichTheRemovedRowsAreStale`.
 
-**Cost.** The registry cannot tell whether any row was in fact removed, so it refuses for every source that had been written. For a change before cluster version 3 the time is unknown, and any snapshot after the floor counts.
+**Cost.** The registry cannot tell whether any row was in fact removed, so it refuses for every source that had been written. For a change before cluster version 3 the time is unknown, so [the upgrade stands in](bug-upgrade-forgets-removed-snapshot-rows.md).

@@ -4,10 +4,12 @@
 
 **Symptom.** One producer sent the field before another. The new generation had a gap for the old records in between, and its promotion was refused. 0.2.0 promoted it.
 
-**Cause.** The gap is right in general: such a record may be its key's latest, and the new generation would serve the row before it. The documented steps were wrong, as they called `--start-from` optional.
+**Cause.** The gap is right in general: such a record may be its key's latest, and the new generation would serve the row before it. The node did not check whether that was so.
 
-**Fix.** The steps and the changelog name the start time that avoids the gap. The code is unchanged. Passing over those records without a gap would serve outdated rows, and finding the last of them needs a second pass over the backlog.
+**Fix.** At its first start, the node of an added column scans the backlog. It passes over such records if each key has a later complete record, or none that would be served. Otherwise they stay a gap. The resulting start offsets are in its checkpoints, so a restart needs no second scan.
 
-**Test.** None is new.
+**Earlier attempt.** The manual told operators to pass `--start-from`, which also skips valid records.
 
-**Cost.** One option in the procedure.
+**Test.** `KafkaRecordLossEndToEndTest.recordWithoutAnAddedColumnInTheBacklogIsAGapOnlyIfItsKeyWouldBeOutdated`.
+
+**Cost.** That node reads its backlog twice, or three times if it has such records, and writes nothing until the last pass. They must fit in a quarter of its heap, at about 400 bytes each.

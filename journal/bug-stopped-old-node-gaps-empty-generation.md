@@ -1,4 +1,4 @@
-# Another generation's stopped node gives an empty one a false gap (open)
+# Another generation's stopped node gives an empty one a false gap
 
 **Found by** an independent tester of the latest fixes of the gate.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The check for deletes starts at the positions of all generations, also those that the writer does not feed.
 
-**Fix.** None, for lack of time.
+**Fix.** From cluster version 3 on, the registry tells a new writer the least delivered position among the generations that it updates, and no other writer's record of a first start. Offsets that are missing before its first record cannot concern a row that it saved itself.
 
-**Test.** `KafkaRecordLossEndToEndTest.stoppedNodeOfAnotherGenerationGivesAnEmptyOneNoGap`, expected to fail.
+**Test.** `KafkaRecordLossEndToEndTest.stoppedNodeOfAnotherGenerationGivesAnEmptyOneNoGap`.
+
+**Failed attempt.** With the checkpointed positions alone, `KafkaEndToEndTest.laterOffsetWinsAfterACrashAndCompaction` got a false gap. A crashed writer has saved rows up to its bases, so these count too.
+
+**Cost.** One field in the reply to `OpenWriter`.

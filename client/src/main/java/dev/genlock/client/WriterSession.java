@@ -83,6 +83,11 @@ public final class WriterSession implements AutoCloseable {
     return opened.storedDataTime();
   }
 
+  /** Returns {@link WriterReply#deliveredPositions}. */
+  public @Nullable Map<String, Long> getDeliveredPositions() {
+    return opened.deliveredPositions();
+  }
+
   /** Returns whether a call has failed because a newer session exists. */
   public boolean isFenced() {
     return fenced;

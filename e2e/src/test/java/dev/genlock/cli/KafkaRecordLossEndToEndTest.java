@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
 class KafkaRecordLossEndToEndTest extends KafkaFixture {
@@ -456,7 +455,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("stopped-old-node-gaps-empty-generation")
   void stoppedNodeOfAnotherGenerationGivesAnEmptyOneNoGap() throws Exception {
     compactDeleteWhileNodeIsStopped();
     Path file = cluster.writeDefinitions(topic, "s");
@@ -487,5 +485,37 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
           sendRecord(Instant.now(), 2, formatRow(2, now, 20));
           assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
         });
+  }
+
+  /** Key 1 has a row with the column before the record without it, and key 3 has none. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "3, 2, 0", "1, 2, 1"})
+  void recordWithoutAnAddedColumnInTheBacklogIsAGapOnlyIfItsKeyWouldBeOutdated(
+      int keyWithoutColumn, int lastKey, int expectedGapCount) throws Exception {
+    createTopic(1, Map.of());
+    String column = ", \"orders\": 5}";
+    sendValue(0, formatRow(1, now, 10).replace("}", column));
+    sendValue(0, formatRow(keyWithoutColumn, now, 20));
+    sendValue(0, formatRow(lastKey, now, 30).replace("}", column));
+    startIngester(null);
+    waitUntilCaughtUp(3);
+    addColumn();
+
+    String source = topic + "_stats@2";
+    try (KafkaIngester _ = KafkaIngester.start(client, createSettings(2, "kafka", null), meters)) {
+      waitUntil(
+          () ->
+              assertThat(meters.get("genlock.ingest.rows").tag("source", source).counter().count())
+                  .isEqualTo(2));
+    }
+
+    assertThat(
+            cluster
+                .runForJson("status")
+                .path("sources")
+                .valueStream()
+                .filter(status -> status.path("name").asString().equals(topic + "_stats"))
+                .map(status -> status.path("gaps").size()))
+        .containsExactly(0, expectedGapCount);
   }
 }

@@ -14,7 +14,7 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
 
   enum Kind {
     /** The time in microseconds at which a new writer began to read the offsets before this one. */
-    FIRST_START_TIME(1),
+    FIRST_START_TIME(CreatedTimeBase.FIRST_START_MARKER_NUMBER),
     /** The greatest event time of the rows before the offset that is no whole millisecond. */
     MAX_EVENT_TIME(2),
     /** The leader epoch of the last record before the offset. */
@@ -31,6 +31,8 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     MAX_FLAGGED_DELETE_TIME(15),
     /** Records of a {@link RejectionWindow}, from the offset on. */
     REJECTIONS(CreatedTimeBase.REJECTION_MARKER_NUMBER),
+    /** {@link BacklogScanner} has approved the start at the offset, for the source with this id. */
+    CHECKED_START(8),
     /** The time in microseconds from which a new writer reads every record of the topic. */
     COMPLETE_SINCE(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER);
 

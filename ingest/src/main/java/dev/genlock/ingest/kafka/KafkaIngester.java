@@ -5,6 +5,7 @@ import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
 import dev.genlock.client.WriterSession;
 import dev.genlock.core.definition.Names;
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.TimeLimits;
@@ -76,6 +77,7 @@ public final class KafkaIngester implements AutoCloseable {
 
   private final GenlockClient client;
   private final IngestSettings settings;
+  private final SourceDefinition definition;
   private final TopicReader reader;
   private final @Nullable SchemaRegistryClient schemaRegistry;
   private final WriterSession session;
@@ -105,6 +107,9 @@ public final class KafkaIngester implements AutoCloseable {
   private @Nullable DatedCheckpoint checkpointBeforeRejections;
   private boolean isFinalCheckpoint;
 
+  /** No record before the start positions is newer; -1 if unknown. */
+  private long completeSinceMicros;
+
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
   private volatile boolean registryReachable = true;
@@ -121,6 +126,7 @@ public final class KafkaIngester implements AutoCloseable {
     this.client = client;
     this.settings = settings;
     this.reader = reader;
+    definition = writer.getSource().definition();
     this.schemaRegistry = schemaRegistry;
     session = client.openSession(writer, settings.writerName());
     reader.resumeSession(session);
@@ -133,6 +139,8 @@ public final class KafkaIngester implements AutoCloseable {
         new UncheckpointedOffsets(
             findOwnTopicMarkers(CheckpointMarker.Kind.UNSAVED_BASES).findAny().isPresent());
     restoreRejectionWindows();
+    completeSinceMicros =
+        findOwnTopicMarkers(CheckpointMarker.Kind.COMPLETE_SINCE).max().orElse(-1);
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -387,6 +395,9 @@ public final class KafkaIngester implements AutoCloseable {
     reader.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
     Checkpoint checkpoint = new Checkpoint(positions, reader.getStartPositions(), bases);
     deleteOrder.getMarkerValues().forEach(checkpoint::addTopicMarker);
+    if (completeSinceMicros >= 0) {
+      checkpoint.addTopicMarker(CheckpointMarker.Kind.COMPLETE_SINCE, completeSinceMicros);
+    }
     if ((!reader.isCompacted() && !isFinalCheckpoint)
         || uncheckpointedOffsets.containsAnyOffset(positions)) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.UNSAVED_BASES, 0);
@@ -538,6 +549,8 @@ public final class KafkaIngester implements AutoCloseable {
         Map<String, @Nullable Object> fields = parseRecord(record);
         if (decoder.lacksColumn(fields)) {
           if (cursor.tryPassOver(offset)) {
+            completeSinceMicros =
+                Math.max(completeSinceMicros, cursor.getPreviousTimestampMicros());
             predatingRecords.increment();
             return;
           } else if (decoder.mayFitOlderGeneration(fields)) {
@@ -589,9 +602,23 @@ public final class KafkaIngester implements AutoCloseable {
     }
 
     @Override
-    public void onFirstStart(Instant startTime) {
+    public void onFirstStart(Instant startTime, long sinceMicros) {
+      completeSinceMicros = sinceMicros;
       unsavedStartTime = startTime;
       watermarks.initializeWatermark(startTime);
+    }
+
+    @Override
+    public Map<Integer, Long> scanBacklogs(List<BacklogScanner.Backlog> backlogs) {
+      LOG.info(
+          "Checking the backlog of topic {} for records without an added column", settings.topic());
+      return new BacklogScanner(
+              definition,
+              settings,
+              KafkaIngester.this::parseRecord,
+              decoder::lacksColumn,
+              () -> stopping)
+          .findPassOverEndOffsets(backlogs);
     }
 
     /** Compaction keeps a delete for {@code deleteRetention} after it removes the key's rows. */

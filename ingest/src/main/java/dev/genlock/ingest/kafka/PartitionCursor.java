@@ -32,6 +32,8 @@ final class PartitionCursor {
   private long startOffset;
   private long passOverEndOffset;
   private @Nullable CheckpointMarker firstStart;
+  private long firstOffset = -1;
+  private @Nullable CheckpointMarker checkedStart;
   private long leaderEpoch;
 
   /** {@code name} identifies the partition in checkpoints. */
@@ -93,21 +95,31 @@ final class PartitionCursor {
     return true;
   }
 
+  /** Like {@link #setStartOffset}, but also for the records after the first row. */
+  void setCheckedStart(CheckpointMarker marker) {
+    setStartOffset(marker.offset());
+    checkedStart = marker;
+  }
+
   void markFirstRow() {
-    passOverEndOffset = 0;
+    if (checkedStart == null) {
+      passOverEndOffset = 0;
+    }
   }
 
   /** Notes when a new writer began to read the offsets before {@code backlogEndOffset}. */
   void setFirstStart(long backlogEndOffset, long clusterMicros) {
     firstStart = new CheckpointMarker(Kind.FIRST_START_TIME, name, backlogEndOffset, clusterMicros);
+    firstOffset = nextOffset;
   }
 
   /**
    * Returns the first unread offset at which a delete from before {@code expiredMicros} may concern
-   * a saved row. Compaction had removed the rows of such a delete before a later first start.
+   * a saved row. Compaction had removed the rows of such a delete before a later first start, and
+   * the writer has saved none before its first record.
    */
   long getDeleteCheckOffset(long expiredMicros) {
-    return firstStart != null && firstStart.value() > expiredMicros
+    return firstStart != null && (firstStart.value() > expiredMicros || nextOffset == firstOffset)
         ? Math.max(nextOffset, firstStart.offset())
         : nextOffset;
   }
@@ -127,6 +139,9 @@ final class PartitionCursor {
     List<CheckpointMarker> markers = new ArrayList<>(futureTimestamps.getMarkers(name));
     if (firstStart != null && firstStart.offset() > nextOffset) {
       markers.add(firstStart);
+    }
+    if (checkedStart != null && checkedStart.offset() > nextOffset) {
+      markers.add(checkedStart);
     }
     if (leaderEpoch != UNKNOWN_EPOCH) {
       markers.add(new CheckpointMarker(Kind.LEADER_EPOCH, name, nextOffset, leaderEpoch));

@@ -7,12 +7,14 @@ import dev.genlock.ingest.kafka.TopicAdmin.LogRange;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -61,8 +63,15 @@ final class TopicReader implements AutoCloseable {
     void onRereadRecord(
         ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor, long clusterMicros);
 
-    /** Receives the time from which a writer without a checkpoint reads, before any record. */
-    void onFirstStart(Instant startTime);
+    /**
+     * Receives the time from which a writer without a checkpoint reads, before any record.
+     *
+     * @param completeSinceMicros no record before the start offsets is newer; 0 if there is none
+     */
+    void onFirstStart(Instant startTime, long completeSinceMicros);
+
+    /** Returns {@link BacklogScanner#findPassOverEndOffsets} for a writer without a checkpoint. */
+    Map<Integer, Long> scanBacklogs(List<BacklogScanner.Backlog> backlogs);
 
     /** A compacted topic has no record from the cursor's next offset up to {@code toOffset}. */
     void onMissingOffsets(PartitionCursor cursor, long toOffset, Duration deleteRetention);
@@ -84,7 +93,7 @@ final class TopicReader implements AutoCloseable {
   private Map<String, Long> resumeStarts = Map.of();
   private long resumeWatermarkMillis;
   private long storedDataMicros;
-  private @Nullable CheckpointMarker completeSince;
+  private @Nullable Map<String, Long> deliveredPositions;
   private @Nullable String namePrefix;
   private boolean positionsValid;
   private @Nullable Duration deleteRetention;
@@ -109,6 +118,7 @@ final class TopicReader implements AutoCloseable {
         storedDataTime == null
             ? source.getServedVersion().asOfMicros()
             : Timestamps.toMicros(storedDataTime);
+    deliveredPositions = session.getDeliveredPositions();
     resumeStarts = session.getResumeStartPositions();
     resumeBases =
         session.getResumeCreatedTimeBases().stream()
@@ -131,13 +141,13 @@ final class TopicReader implements AutoCloseable {
     Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
         namePrefix == null && lacksBase(prefix) ? admin.fetchNewestRecords(topic) : Map.of();
     if (namePrefix == null && resumePositions.isEmpty()) {
-      listener.onFirstStart(createFirstCursors(topic, prefix, ranges, clusterMicros));
+      createFirstCursors(topic, prefix, ranges, listener, clusterMicros);
     } else if (namePrefix == null) {
       reportChangedTopic(prefix, listener);
     } else if (!namePrefix.equals(prefix)) {
       resumePositions = getPositions();
       cursors.clear();
-      completeSince = null;
+
       truncatedPartitions.clear();
       outOfRangeOffsets.clear();
       closeConsumer();
@@ -163,6 +173,10 @@ final class TopicReader implements AutoCloseable {
             long startOffset = resumed ? resumeStarts.getOrDefault(name, 0L) : range.startOffset();
             addCursor(partition, name, resumePositions.getOrDefault(name, startOffset))
                 .setStartOffset(startOffset);
+            CheckpointMarker checkedStart = createCheckedStart(name, startOffset);
+            if (getResumeBases(name).contains(checkedStart.encodeBase())) {
+              getCursor(partition).setCheckedStart(checkedStart);
+            }
           }
           PartitionCursor cursor = getCursor(partition);
           cursor.setEndOffset(range.endOffset());
@@ -263,9 +277,8 @@ final class TopicReader implements AutoCloseable {
 
   List<CheckpointMarker> getMarkers() {
     Map<Boolean, List<CheckpointMarker>> markers =
-        Stream.concat(
-                Stream.ofNullable(completeSince),
-                cursors.values().stream().flatMap(cursor -> cursor.getMarkers().stream()))
+        cursors.values().stream()
+            .flatMap(cursor -> cursor.getMarkers().stream())
             .collect(
                 Collectors.partitioningBy(
                     marker -> marker.kind() == CheckpointMarker.Kind.FUTURE_TIMESTAMP));
@@ -286,11 +299,12 @@ final class TopicReader implements AutoCloseable {
     admin.close();
   }
 
-  /** Positions a writer without a checkpoint, and returns the time from which it reads. */
-  private Instant createFirstCursors(
+  /** Positions a writer without a checkpoint, and reports the time from which it reads. */
+  private void createFirstCursors(
       TopicDescription topic,
       String prefix,
       Map<TopicPartition, LogRange> ranges,
+      Listener listener,
       long clusterMicros) {
     Instant startTime = settings.startTime();
     Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
@@ -300,6 +314,7 @@ final class TopicReader implements AutoCloseable {
         deleteRetention == null
             ? Long.MIN_VALUE
             : clusterMicros - TimeUnit.MICROSECONDS.convert(deleteRetention);
+    long completeSinceMillis = 0;
     boolean hasRowsOlderThanDeletes =
         storedDataMicros != Long.MIN_VALUE && storedDataMicros <= expiredMicros;
     for (Map.Entry<TopicPartition, LogRange> entry : ranges.entrySet()) {
@@ -321,26 +336,61 @@ final class TopicReader implements AutoCloseable {
       }
       oldestMillis = Math.min(oldestMillis, firstMillis);
       String name = prefix + entry.getKey().partition();
-      long firstMicros = TimeUnit.MILLISECONDS.toMicros(firstMillis);
-      if (offset > 0 && (completeSince == null || firstMicros > completeSince.value())) {
-        completeSince =
-            new CheckpointMarker(CheckpointMarker.Kind.COMPLETE_SINCE, name, offset, firstMicros);
+      if (offset > 0) {
+        completeSinceMillis = Math.max(completeSinceMillis, firstMillis);
       }
       PartitionCursor cursor = addCursor(entry.getKey(), name, offset);
       cursor.setStartOffset(source.projectionIds().isEmpty() ? offset : range.endOffset());
-      // The bases tell how far the source's other writers have saved this partition's rows.
       long checkOffset =
-          getResumeBases(name).stream()
-              .mapToLong(CreatedTimeBase::position)
-              .max()
-              .orElse(hasRowsOlderThanDeletes ? offset : range.endOffset());
+          findDeliveredOffset(name).orElse(hasRowsOlderThanDeletes ? offset : range.endOffset());
       cursor.setFirstStart(checkOffset, clusterMicros);
       if (deleteRetention != null && Math.max(offset, checkOffset) < first.offset()) {
         // The first remaining record does not date those that compaction has removed before it.
         oldestMillis = Math.min(oldestMillis, TimeUnit.MICROSECONDS.toMillis(expiredMicros));
       }
     }
-    return Instant.ofEpochMilli(Math.max(0, oldestMillis));
+    if (!source.projectionIds().isEmpty()) {
+      checkBacklogs(listener);
+    }
+    listener.onFirstStart(
+        Instant.ofEpochMilli(Math.max(0, oldestMillis)),
+        TimeUnit.MILLISECONDS.toMicros(completeSinceMillis));
+  }
+
+  /**
+   * Below cluster version 3, only the bases of all generations tell how far other writers have
+   * read.
+   */
+  private Optional<Long> findDeliveredOffset(String partition) {
+    return deliveredPositions != null
+        ? Optional.ofNullable(deliveredPositions.get(partition))
+        : getResumeBases(partition).stream().map(CreatedTimeBase::position).max(Long::compare);
+  }
+
+  /** A failure leaves no cursor, so that no checkpoint precedes the next attempt. */
+  private void checkBacklogs(Listener listener) {
+    Map<TopicPartition, PartitionCursor> unchecked = Map.copyOf(cursors);
+    cursors.clear();
+    List<BacklogScanner.Backlog> backlogs = new ArrayList<>();
+    unchecked.forEach(
+        (partition, cursor) ->
+            backlogs.add(
+                new BacklogScanner.Backlog(
+                    partition, cursor.getNextOffset(), cursor.getStartOffset())));
+    Map<Integer, Long> endOffsets = listener.scanBacklogs(backlogs);
+    unchecked.forEach(
+        (partition, cursor) -> {
+          Long endOffset = endOffsets.get(partition.partition());
+          if (endOffset != null) {
+            cursor.setCheckedStart(createCheckedStart(cursor.getName(), endOffset));
+          }
+        });
+    cursors.putAll(unchecked);
+  }
+
+  private CheckpointMarker createCheckedStart(String partition, long offset) {
+    return new CheckpointMarker(
+        CheckpointMarker.Kind.CHECKED_START, partition, offset, source.id());
   }
 
   private PartitionCursor addCursor(TopicPartition partition, String name, long offset) {

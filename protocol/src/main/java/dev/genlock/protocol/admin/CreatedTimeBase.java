@@ -14,14 +14,27 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   /** The limit on the bases of one checkpoint. */
   public static final int MAX_COUNT = 16_384;
 
-  /** The marker of a time in microseconds before which a new writer may lack expired records. */
+  /**
+   * The marker of a time in microseconds before which a writer may lack expired or passed-over
+   * records.
+   */
   public static final int COMPLETE_SINCE_MARKER_NUMBER = 7;
+
+  /** The marker of the backlog in which a new writer needs no compacted deletes. */
+  public static final int FIRST_START_MARKER_NUMBER = 1;
 
   /** The low bits of a marker's negated base are its number, and the others its value. */
   public static final int MARKER_NUMBER_BIT_COUNT = 4;
 
   public boolean hasMarkerNumber(int number) {
     return baseMicros < 0 && (-baseMicros & ((1 << MARKER_NUMBER_BIT_COUNT) - 1)) == number;
+  }
+
+  /** Returns whether this is a marker that would mislead any writer but the one that saved it. */
+  public boolean concernsOnlyItsWriter() {
+    return hasMarkerNumber(FIRST_START_MARKER_NUMBER)
+        || hasMarkerNumber(REJECTION_MARKER_NUMBER)
+        || hasMarkerNumber(COMPLETE_SINCE_MARKER_NUMBER);
   }
 
   public long decodeMarkerValue() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param startPositions as in the last checkpoint that had them, or null
  * @param storedDataTime for a writer without a checkpoint, the time after which its deletes may
  *     concern rows of loads or pushes; null if there are none, or below cluster version 3
+ * @param deliveredPositions for a writer without a checkpoint, the least position of each Kafka
+ *     partition in the generations that it updates; null below cluster version 3
  */
 public record WriterReply(
     long epoch,
@@ -23,9 +25,10 @@ public record WriterReply(
     @Nullable Instant watermark,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CreatedTimeBase> createdTimeBases,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> startPositions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant storedDataTime) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant storedDataTime,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> deliveredPositions) {
   public WriterReply(
       long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
-    this(epoch, token, positions, watermark, null, null, null);
+    this(epoch, token, positions, watermark, null, null, null, null);
   }
 }

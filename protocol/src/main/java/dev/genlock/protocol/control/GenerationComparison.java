@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * @param loadNumber the number of its served data version, which orders the loads of the source
  * @param initialLoadMicros the cluster time of its initial load's seal, or {@code Long.MAX_VALUE}.
  *     {@code historyMicros} applies only to the rows that were created by then.
+ * @param receivesHistory whether its initial load, first snapshot or a backlog may still add such
+ *     keys
  */
 public record GenerationComparison(
     int sourceId,
@@ -33,7 +35,8 @@ public record GenerationComparison(
     long historyMicros,
     long deletionMicros,
     int loadNumber,
-    long initialLoadMicros) {
+    long initialLoadMicros,
+    boolean receivesHistory) {
 
   /**
    * The rows of one other generation that have been missed for longer than the tolerance.

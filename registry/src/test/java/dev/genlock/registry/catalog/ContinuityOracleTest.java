@@ -35,6 +35,13 @@ class ContinuityOracleTest {
   }
 
   @Test
+  void gateMatchesTheRecordsForAnyOrderOfSnapshotsAndFirstStarts() {
+    LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .forEach(seed -> new StreamStartHistory(seed).runSteps());
+  }
+
+  @Test
   void oracleRejectsTheRulesOfClusterVersion2() {
     assertThat(findWronglyOpenGates(ClusterVersion.INITIAL).findFirst()).isPresent();
     assertThat(findWronglyClosedGates(ClusterVersion.INITIAL).findFirst()).isPresent();

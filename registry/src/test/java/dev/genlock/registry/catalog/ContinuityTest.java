@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The progress, lag and gaps of a source. */
 class ContinuityTest extends ContinuityFixture {
@@ -316,7 +315,6 @@ class ContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("node-before-load-hides-expired-records")
   void initialSnapshotFromBeforeTheLateStartOfAStreamLeavesAGap() {
     applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
     Instant asOf = getNow();

@@ -10,8 +10,10 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.control.GenerationComparison;
 import java.time.Instant;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gates follow the data version that is served. */
 class DataVersionContinuityTest extends DataVersionFixture {
@@ -306,7 +308,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("restated-snapshot-with-other-entities")
   void deletesOfARestatedSnapshotWithOtherEntitiesAreMissed() {
     applySource(SETTINGS);
     apply(formatSource(SETTINGS).replace("int64", "string"));
@@ -320,6 +321,10 @@ class DataVersionContinuityTest extends DataVersionFixture {
     finishChange(restatement);
 
     assertGateClosed("newer generation");
+    call(new AdminRequest.RetireSource("stats", 2, true));
+    assertGateClosed("other entities");
+    replace(1, asOf);
+    assertGateOpen();
   }
 
   @Test
@@ -354,6 +359,52 @@ class DataVersionContinuityTest extends DataVersionFixture {
     assertGateClosed("older generation 1");
 
     replace(2, getNow());
+    assertGateOpen();
+  }
+
+  /** The oracle numbers the exports. Each deletes a row, and either generation may get it first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void generationWithOtherEntitiesLagsExactlyWhileItLacksARestatedExport(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    applySource(SETTINGS);
+    apply(formatSource(SETTINGS).replace("int64", "string"));
+    Instant asOf = getNow();
+    replace(1, asOf);
+    replace(2, asOf);
+    int[] exportNumbers = new int[3];
+    for (int step = 0; step < 40; step++) {
+      int generation = 1 + random.nextInt(2);
+      DataChangeReply restatement = stageReplace(generation, asOf);
+      sendReports(createReports(1));
+      finishChange(restatement);
+      if (random.nextInt(4) == 0) {
+        rollBackSource(generation, null);
+      } else {
+        exportNumbers[generation] =
+            Math.max(exportNumbers[generation] + 1, exportNumbers[3 - generation]);
+      }
+      if (exportNumbers[1] < exportNumbers[2]) {
+        assertGateClosed("other entities");
+      } else {
+        assertGateOpen();
+      }
+    }
+  }
+
+  @Test
+  void snapshotFromBeforeTheUpgradeDoesNotBringBackRemovedRows() {
+    host.resetImage(ClusterVersion.INITIAL);
+    String settings = "initial_load: none, max_lag: never";
+    apply(formatSource(settings + ", retention: 1h"));
+    replace(1, getNow());
+    advanceTime(MINUTE);
+    applySource(settings);
+
+    call(new AdminRequest.UpgradeCluster());
+    assertGateClosed("earlier retention");
+
+    replace(1, getNow());
     assertGateOpen();
   }
 }

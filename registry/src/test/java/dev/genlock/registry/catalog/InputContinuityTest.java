@@ -2,15 +2,18 @@ package dev.genlock.registry.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.CloseWriter;
 import dev.genlock.protocol.admin.AdminRequest.OpenWriter;
 import dev.genlock.protocol.admin.AdminRequest.RetireSource;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import dev.genlock.protocol.admin.WriterReply;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No writer proves the delivery of another input's records. */
 class InputContinuityTest extends ContinuityFixture {
@@ -139,7 +142,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("close-before-first-checkpoint-ends-lag")
   void lateSessionWithoutACheckpointStillLagsAfterItsOwnClose() {
     long token = openWriter(1, "task");
     repeatEveryMinute(11, () -> push(1));
@@ -374,7 +376,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("evicted-session-resumes-without-gap")
   void evictedSessionThatResumesAfterItsOwnPositionLeavesAGap() {
     checkpointRange(1, "task", "0", 0, 10);
     closeAndEvictWriter("task");
@@ -385,7 +386,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("first-stream-starts-after-snapshot")
   void firstStreamThatStartsAtTheSealLeavesAGapSinceTheSnapshot() {
     load(1, getNow().minus(HOUR), getNow().minus(HOUR), true);
 
@@ -405,7 +405,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("second-topic-hides-expired-records")
   void secondTopicThatStartsLateLeavesAGapSinceTheLoad() {
     load(1, getNow(), getNow(), true);
     advanceTime(HOUR);
@@ -413,5 +412,147 @@ class InputContinuityTest extends ContinuityFixture {
     checkpointRange(1, "kafka", PARTITION, 5, 10);
 
     assertNotMaintained("gap");
+  }
+
+  @Test
+  void lateStartIsNoGapOnceTheInputThatItReplacesIsClosed() {
+    load(1, getNow(), getNow(), true);
+    repeatEveryMinute(20, () -> checkpointRange(1, "old", "0", 0, 10));
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+    assertNotMaintained("first read at position 5");
+
+    call(new CloseWriter("stats", 1, "old", 0));
+    assertCanRollBack();
+    closeAndEvictWriter("old");
+    assertCanRollBack();
+  }
+
+  @Test
+  void lateStartThatContinuesPushesIsNoGap() {
+    load(1, getNow(), getNow(), true);
+    repeatEveryMinute(20, () -> push(1));
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+    assertCanRollBack();
+  }
+
+  @Test
+  void lateStartThatContinuesMergeLoadsIsNoGap() {
+    load(1, getNow(), getNow(), true);
+    repeatEveryMinute(20, () -> load(1, getNow(), null, false));
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+    assertCanRollBack();
+  }
+
+  @Test
+  void singleMergeLoadOrPushDoesNotEndTheGapOfALateStart() {
+    load(1, getNow().minus(HOUR), null, true);
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+    load(1, getNow(), null, false);
+    push(1);
+    assertNotMaintained("first read at position 5");
+  }
+
+  @Test
+  void lateStartOfAFeederOnAnotherTopicIsNoGapInTheOldGeneration() {
+    load(1, getNow(), getNow(), true);
+    repeatEveryMinute(20, () -> checkpointRange(1, "kafka", PARTITION, 0, 10));
+    addColumns("added");
+    checkpointRange(2, "kafka", OTHER_PARTITION, 5, 10);
+    assertCanRollBack();
+  }
+
+  @Test
+  void firstPushLongAfterAStatedAsOfTimeIsAGapUntilAStreamReplaysThatPeriod() {
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), true);
+    push(1);
+    assertNotMaintained("first writes had no positions");
+
+    checkpointRange(1, "kafka", PARTITION, 0, 10);
+    assertCanRollBack();
+  }
+
+  @Test
+  void snapshotFromLongBeforeTheFirstSessionWithoutPositionsIsAGap() {
+    checkpoint("task", openWriter(1, "task"), null);
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), true);
+    assertNotMaintained("first writes had no positions");
+
+    load(1, getNow(), getNow(), true);
+    assertCanRollBack();
+  }
+
+  @Test
+  void tokenZeroEndsTheLagOfASessionThatClosedWithoutACheckpoint() {
+    long token = openWriter(1, "task");
+    repeatEveryMinute(11, () -> push(1));
+    call(new CloseWriter("stats", 1, "task", token));
+    call(new CloseWriter("stats", 1, "task", openWriter(1, "task")));
+    assertNotMaintained("lagging", "task");
+
+    call(new CloseWriter("stats", 1, "task", 0));
+    checkpoint("task", openWriter(1, "task"), null);
+    assertCanRollBack();
+  }
+
+  @Test
+  void evictedSessionThatStatesNoStartLeavesAGapUntilItReplaysItsOutage() {
+    checkpointRange(1, "task", "0", 0, 10);
+    closeAndEvictWriter("task");
+    repeatEveryMinute(12, () -> push(1));
+    for (long position : List.of(30L, 10L, 40L)) {
+      long token = openWriter(1, "task");
+      call(
+          new AdminRequest.CheckpointWriter(
+              "stats", 1, "task", token, Map.of("0", position), null, List.of(), 0, null));
+      if (position < 40) {
+        assertNotMaintained("positions 10 to 30");
+      }
+    }
+    checkpointRange(1, "unseen", "0", 20, 30);
+    assertCanRollBack();
+  }
+
+  @Test
+  void evictedSessionThatResumesWithoutPositionsLeavesAGap() {
+    checkpoint("task", openWriter(1, "task"), null);
+    closeAndEvictWriter("task");
+    repeatEveryMinute(12, () -> push(1));
+    checkpoint("task", openWriter(1, "task"), null);
+    assertNotMaintained("gap", "writer task");
+  }
+
+  @Test
+  void evictionKeepsTheGapOfALateStart() {
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), true);
+    checkpointRange(1, "task", "0", 5, 10);
+    closeAndEvictWriter("task");
+    assertNotMaintained("first read at position 5");
+  }
+
+  @Test
+  void markerOfAFirstStartReachesOnlyItsOwnWriter() {
+    CreatedTimeBase base = new CreatedTimeBase(PARTITION, 20, 7);
+    CreatedTimeBase marker =
+        new CreatedTimeBase(PARTITION, 90, -CreatedTimeBase.FIRST_START_MARKER_NUMBER);
+    call(
+        new AdminRequest.CheckpointWriter(
+            "stats",
+            1,
+            "kafka",
+            openWriter(1, "kafka"),
+            Map.of(PARTITION, 10L),
+            null,
+            List.of(),
+            0,
+            null,
+            List.of(base, marker),
+            null,
+            null));
+
+    WriterReply other = call(new OpenWriter("stats", 1, "other"));
+
+    assertThat(other.createdTimeBases()).containsExactly(base);
+    assertThat(other.deliveredPositions()).isEqualTo(Map.of(PARTITION, 20L));
+    assertThat(call(new OpenWriter("stats", 1, "kafka")).createdTimeBases()).contains(marker);
   }
 }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export that was loaded before brings no missing record, so it opens no closed gate. */
 class OldSnapshotContinuityTest extends DataVersionFixture {
@@ -125,7 +124,6 @@ class OldSnapshotContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("corrected-export-is-no-progress")
   void correctedExportThatIsDatedJustBeforeTheUndoneOneEndsTheLag() {
     applyAndBackfill(
         formatSource("initial_load: none, max_lag: 1h") + formatView("prep", 1, "never"));

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * flight, and is missed if the tolerance passes first. Only the newest missed row is kept. The scan
  * is repeated when the target receives that row, when a table is replaced, and when the queue had
  * no room for a row.
+ *
+ * <p>A stored row does not say whether the initial load wrote it. So the first scan collects the
+ * old keys that only the other generation holds, and any that appear later are required.
  */
 final class TableComparison {
   private static final long NONE = Long.MIN_VALUE;
@@ -58,6 +61,9 @@ final class TableComparison {
   private final ShardState state;
   private final Resources resources;
   private final ArrayDeque<LackedRow> queue = new ArrayDeque<>();
+  private final KeyFilter historyKeys = new KeyFilter();
+  private boolean scanCollectsHistory = true;
+  private boolean hasUndecidedHistory;
   private GenerationComparison target;
   private GenerationComparison other;
   private @Nullable Table targetRows;
@@ -93,9 +99,17 @@ final class TableComparison {
             || newOther.initialLoadMicros() != other.initialLoadMicros()
             || newOther.historyMicros() != other.historyMicros()
             || newOther.deletionMicros() != other.deletionMicros();
+    boolean decidesHistory =
+        hasUndecidedHistory && newTarget.missedFromMicros() > target.missedFromMicros();
+    hasUndecidedHistory &= !decidesHistory;
+    scanCollectsHistory |=
+        decidesHistory
+            || newOther.historyMicros() != other.historyMicros()
+            || newTarget.loadNumber() != target.loadNumber()
+            || (other.receivesHistory() && (changesRequiredRows || phase == ScanPhase.OTHER_TABLE));
     target = newTarget;
     other = newOther;
-    if (changesRequiredRows) {
+    if (changesRequiredRows || decidesHistory) {
       reset();
     }
   }
@@ -158,6 +172,7 @@ final class TableComparison {
       cursor = table == null ? Table.SCAN_END : table.scan(cursor, getPageBytes(table), 0, page);
       if (cursor == Table.SCAN_END) {
         cursor = 0;
+
         phase =
             phase == ScanPhase.OTHER_TABLE && other.deletionMicros() != NONE
                 ? ScanPhase.TARGET_TABLE
@@ -167,6 +182,7 @@ final class TableComparison {
     for (RowBlockReader rows = page.createReader(); rows.next(); ) {
       compareKey(copyKey(rows), nowMicros, true);
     }
+    scanCollectsHistory &= phase == ScanPhase.OTHER_TABLE;
     return page.getRowCount();
   }
 
@@ -209,6 +225,7 @@ final class TableComparison {
         (targetRows != null && targetRows != newTargetRows)
             || (otherRows != null && otherRows != newOtherRows);
     boolean isCreated = targetRows != newTargetRows || otherRows != newOtherRows;
+    scanCollectsHistory |= targetRows != null && targetRows != newTargetRows;
     targetRows = newTargetRows;
     otherRows = newOtherRows;
     if (isReplaced) {
@@ -229,11 +246,14 @@ final class TableComparison {
     if (targetRow.isProduced() && otherRow.isPresent()) {
       matchedMicros = Math.max(matchedMicros, targetRow.eventMicros());
     }
+    if (scanCollectsHistory || other.receivesHistory()) {
+      collectHistoryKey(key, targetRow, otherRow);
+    }
     boolean isLacked =
         isAhead(otherRow.eventMicros(), targetRow.eventMicros())
             || (raiseAboveSnapshot(otherRow.eventMicros()) >= target.missedFromMicros()
                 && !replacesRow(targetRow, otherRow));
-    if (!isLacked || !isRequired(targetRow, otherRow)) {
+    if (!isLacked || !isRequired(key, targetRow, otherRow)) {
       return;
     }
     if (isCoveredByMissedRow(otherRow)) {
@@ -276,7 +296,7 @@ final class TableComparison {
     if (!otherRow.isPresent() && targetRow.isPresent()) {
       otherRow = lacked.row;
     }
-    return !replacesRow(targetRow, lacked.row) && isRequired(targetRow, otherRow);
+    return !replacesRow(targetRow, lacked.row) && isRequired(lacked.key, targetRow, otherRow);
   }
 
   private static boolean replacesRow(StoredRow targetRow, StoredRow otherRow) {
@@ -284,7 +304,7 @@ final class TableComparison {
         && (targetRow.isProduced() || (targetRow.deleted() && otherRow.deleted()));
   }
 
-  private boolean isRequired(StoredRow targetRow, StoredRow otherRow) {
+  private boolean isRequired(byte[] key, StoredRow targetRow, StoredRow otherRow) {
     long eventMicros = otherRow.eventMicros();
     return !(targetRow.deleted() && otherRow.deleted())
         && !(targetRow.corrected()
@@ -297,9 +317,24 @@ final class TableComparison {
             ? eventMicros > target.olderFloorMicros()
             : targetRow.isPresent()
                 || eventMicros > other.historyMicros()
+                || !historyKeys.mayContainKey(key)
                 // Each snapshot creates its rows again, so their created times say nothing.
                 || (eventMicros > other.replacedMicros()
                     && otherRow.createdMicros() > other.initialLoadMicros()));
+  }
+
+  /** A key is undecided while the registry's record of missed rows may refer to it. */
+  private void collectHistoryKey(byte[] key, StoredRow targetRow, StoredRow otherRow) {
+    if (other.sourceId() > target.sourceId()
+        && !targetRow.isPresent()
+        && otherRow.isPresent()
+        && otherRow.eventMicros() <= other.historyMicros()) {
+      if (raiseAboveSnapshot(otherRow.eventMicros()) < target.missedFromMicros()) {
+        historyKeys.addKey(key);
+      } else {
+        hasUndecidedHistory = true;
+      }
+    }
   }
 
   private boolean isOtherLoadLater() {

@@ -55,7 +55,8 @@ class TableComparisonTest {
         NONE,
         NONE,
         0,
-        INITIAL_LOAD_MICROS);
+        INITIAL_LOAD_MICROS,
+        false);
   }
 
   private static GenerationComparison createOther(
@@ -70,7 +71,8 @@ class TableComparisonTest {
         historyMicros,
         deletionMicros,
         1,
-        INITIAL_LOAD_MICROS);
+        INITIAL_LOAD_MICROS,
+        false);
   }
 
   private TableComparison startComparison(long maxQueuedBytes) {
@@ -297,7 +299,6 @@ class TableComparisonTest {
   }
 
   @Test
-  @ExpectedToFail("backdated-new-key-counts-as-history")
   void addedKeyThatStatesACreatedTimeBeforeTheInitialLoadIsMissed() {
     other = createOther(NONE, 200 * SECOND, NONE);
     writeBothTables(1, 200);
@@ -345,8 +346,73 @@ class TableComparisonTest {
             200 * SECOND,
             NONE,
             2,
-            INITIAL_LOAD_MICROS);
+            INITIAL_LOAD_MICROS,
+            false);
     createdMicros = INITIAL_LOAD_MICROS + 1;
+    writeRow(OTHER_ID, 1, 100);
+
+    assertThat(finishComparison().hasMissedRows()).isFalse();
+  }
+
+  @Test
+  void addedKeyIsMissedUntilTheTargetGetsItWhereasTheInitialOnesAreNot() {
+    other = createOther(NONE, 200 * SECOND, NONE);
+    writeRow(OTHER_ID, 1, 150);
+    finishComparison();
+    writeRow(OTHER_ID, 2, 100);
+    assertThat(finishComparison().newestMicros()).isEqualTo(100 * SECOND);
+
+    target = createTarget(NONE, 100 * SECOND);
+    writeRow(TARGET_ID, 2, 100);
+
+    assertThat(finishComparison().hasMissedRows()).isFalse();
+  }
+
+  @Test
+  void addedKeyThatTheRegistryHasRecordedIsMissedAtANewPrimary() {
+    other = createOther(NONE, 200 * SECOND, NONE);
+    writeRow(OTHER_ID, 1, 100);
+    target = createTarget(NONE, 100 * SECOND);
+
+    comparison = startComparison(1 << 20);
+
+    assertThat(finishComparison().hasMissedRows()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("backdated-new-key-counts-as-history")
+  void addedKeyThatTheRegistryHasNotRecordedIsMissedAtANewPrimary() {
+    other = createOther(NONE, 200 * SECOND, NONE);
+    writeBothTables(1, 200);
+    finishComparison();
+    writeRow(OTHER_ID, 1, 100);
+
+    comparison = startComparison(1 << 20);
+
+    assertThat(finishComparison().hasMissedRows()).isTrue();
+  }
+
+  @Test
+  void keysOfABacklogAreNotMissed() {
+    other =
+        new GenerationComparison(
+            OTHER_ID,
+            List.of(),
+            NONE,
+            NONE,
+            NEVER,
+            NEVER,
+            200 * SECOND,
+            NONE,
+            1,
+            INITIAL_LOAD_MICROS,
+            true);
+    writeBothTables(1, 200);
+    finishComparison();
+    writeRow(OTHER_ID, 1, 100);
+    other = createOther(NONE, 200 * SECOND, NONE);
+    finishComparison();
+
     writeRow(OTHER_ID, 1, 100);
 
     assertThat(finishComparison().hasMissedRows()).isFalse();

@@ -14,6 +14,8 @@ public final class ComparisonEditor {
   private final long nowMicros;
   private final SortedMap<Integer, MissedRows> missedRows = new TreeMap<>();
   private final SortedMap<Integer, MissedRows> replacedRows = new TreeMap<>();
+  private final SortedMap<Integer, Integer> requiredRounds;
+  private Restatements restatements;
   private long olderFloorMicros;
   private long firstDeletionNumber;
   private long initialLoadMicros;
@@ -28,6 +30,8 @@ public final class ComparisonEditor {
     olderFloorMicros = state.olderFloorMicros();
     firstDeletionNumber = state.firstDeletionNumber();
     initialLoadMicros = state.initialLoadMicros();
+    restatements = state.restatements();
+    requiredRounds = new TreeMap<>(state.requiredRounds());
     Successor old = before.successor();
     if (old != null && !missedRows.containsKey(old.number())) {
       long eventMicros = old.newestEventMicros();
@@ -48,7 +52,9 @@ public final class ComparisonEditor {
         List.copyOf(replacedRows.values()),
         olderFloorMicros,
         firstDeletionNumber,
-        initialLoadMicros);
+        initialLoadMicros,
+        restatements,
+        requiredRounds);
   }
 
   /** Keys that are created from now on are no part of the initial load. */
@@ -64,6 +70,24 @@ public final class ComparisonEditor {
   /** Records a replace load that lacks keys which other generations may hold. */
   public void recordDeletion(int versionNumber) {
     firstDeletionNumber = Math.min(firstDeletionNumber, versionNumber);
+  }
+
+  /**
+   * Advances the {@link Restatements} by a replace load, which also reaches every required round.
+   */
+  public void advanceRound(boolean isRestatement, boolean hasDeletedRows, int otherRound) {
+    int maxRound = requiredRounds.values().stream().reduce(otherRound, Math::max);
+    restatements = restatements.addLoad(isRestatement, hasDeletedRows, maxRound);
+  }
+
+  void restoreRestatements(Restatements restored) {
+    restatements = restored;
+  }
+
+  /** Sets the round that is required by {@code generation}; it may rise only if {@code mayRise}. */
+  public void requireRound(int generation, int round, boolean mayRise) {
+    int required = mayRise ? round : Math.min(round, requiredRounds.getOrDefault(generation, 0));
+    requiredRounds.compute(generation, (_, _) -> required == 0 ? null : required);
   }
 
   /** Records that {@code generation} holds rows between two event times that this one lacks. */

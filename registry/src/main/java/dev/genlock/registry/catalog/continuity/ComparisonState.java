@@ -1,6 +1,8 @@
 package dev.genlock.registry.catalog.continuity;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param firstDeletionNumber the first data version whose replace load lacked keys which other
  *     generations may hold, or {@link #NEVER}
  * @param initialLoadMicros when its initial load was sealed, or {@link #NEVER}
+ * @param requiredRounds the round whose deletes it needs, by the number of each generation with
+ *     other entities
  */
 public record ComparisonState(
     List<MissedRows> missedRows,
     List<MissedRows> replacedRows,
     long olderFloorMicros,
     long firstDeletionNumber,
-    long initialLoadMicros) {
+    long initialLoadMicros,
+    Restatements restatements,
+    SortedMap<Integer, Integer> requiredRounds) {
   public static final long NEVER = Long.MAX_VALUE;
   static final ComparisonState EMPTY =
-      new ComparisonState(List.of(), List.of(), NEVER, NEVER, NEVER);
+      new ComparisonState(
+          List.of(), List.of(), NEVER, NEVER, NEVER, Restatements.NONE, new TreeMap<>());
 
   public @Nullable MissedRows findMissedRows(int generation) {
     return missedRows.stream()

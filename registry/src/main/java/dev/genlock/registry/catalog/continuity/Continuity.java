@@ -65,7 +65,24 @@ public record Continuity(
                       : "it has not received them"));
     }
     describeMissedRows(lags);
+    describeMissedRestatements(lags);
     return lags;
+  }
+
+  private void describeMissedRestatements(List<String> lags) {
+    ComparisonState state = progress.getComparisonState();
+    state
+        .requiredRounds()
+        .forEach(
+            (number, round) -> {
+              if (round > state.restatements().round()) {
+                lags.add(
+                    ("source %s is lagging: a replace load of the %s generation %d, which has other entities,"
+                            + " deleted rows without a later as-of time; load the same snapshot with --mode replace")
+                        .formatted(
+                            getName(), number > source.number() ? "newer" : "older", number));
+              }
+            });
   }
 
   /** Describes the generation with the newest missed row. */
@@ -164,23 +181,11 @@ public record Continuity(
     }
   }
 
-  /**
-   * The inputs of a session are unknown until its first checkpoint. It is presumed to repeat those
-   * that are read under its name, or, on a newer generation, any inputs that are all still read.
-   */
   private void describeUnstartedWriters(
       List<String> lags, SourceProgress written, boolean isFeeder) {
-    List<InputState> inputs = progress.listInputs();
-    if (isFeeder && !inputs.isEmpty() && inputs.stream().noneMatch(InputState::ended)) {
-      return;
-    }
     for (WriterState writer : written.writers().values()) {
-      long startMicros = Math.max(writer.openedMicros(), progress.snapshotMicros());
-      if (writer.open()
-          && writer.checkpoint() == null
-          && isLate(startMicros)
-          && inputs.stream()
-              .noneMatch(input -> !input.ended() && input.hasWriterNamed(writer.name()))) {
+      long startMicros = progress.findUnstartedLagMicros(writer, isFeeder);
+      if (startMicros != NONE && isLate(startMicros)) {
         lags.add(
             describeLateWriter(writer, isFeeder, startMicros)
                 + "; let it checkpoint, or close it with token 0");

@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.continuity;
 
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
+import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.List;
 
 /**
@@ -11,6 +12,11 @@ import java.util.List;
  * @param directWriteMicros the last write of any kind that named this generation
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  * @param oldestLoadMicros the earliest as-of time, or else newest event time, of any load
+ * @param statesAsOf whether the first load or a replace load has stated its as-of time
+ * @param unpositionedStartMicros the first progress of the first stream, if that has no positions
+ * @param coveredWithoutInputs the periods whose updates came from pushes, merge loads or evicted
+ *     inputs. A load counts at its date, not at its seal.
+ * @param evictedWriters the oldest first
  */
 public record Deliveries(
     List<InputState> inputs,
@@ -18,18 +24,36 @@ public record Deliveries(
     long directWriteMicros,
     ComparisonState comparison,
     long retentionChangeMicros,
-    long oldestLoadMicros) {
+    long oldestLoadMicros,
+    boolean statesAsOf,
+    long unpositionedStartMicros,
+    List<Interval> coveredWithoutInputs,
+    List<EvictedWriter> evictedWriters) {
   public static final Deliveries EMPTY =
-      new Deliveries(List.of(), NONE, NONE, ComparisonState.EMPTY, NONE, NONE);
+      new Deliveries(
+          List.of(),
+          NONE,
+          NONE,
+          ComparisonState.EMPTY,
+          NONE,
+          NONE,
+          false,
+          NONE,
+          List.of(),
+          List.of());
 
-  Deliveries withInputs(List<InputState> newInputs) {
+  Deliveries withInputs(List<InputState> newInputs, List<EvictedWriter> newEvictedWriters) {
     return new Deliveries(
         newInputs,
         pushMicros,
         directWriteMicros,
         comparison,
         retentionChangeMicros,
-        oldestLoadMicros);
+        oldestLoadMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        newEvictedWriters);
   }
 
   Deliveries withPush(long timeMicros) {
@@ -39,7 +63,11 @@ public record Deliveries(
         directWriteMicros,
         comparison,
         retentionChangeMicros,
-        oldestLoadMicros);
+        oldestLoadMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
   }
 
   Deliveries withDirectWrite(long timeMicros) {
@@ -49,7 +77,11 @@ public record Deliveries(
         Math.max(directWriteMicros, timeMicros),
         comparison,
         retentionChangeMicros,
-        oldestLoadMicros);
+        oldestLoadMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
   }
 
   Deliveries withComparison(ComparisonState newComparison) {
@@ -59,19 +91,43 @@ public record Deliveries(
         directWriteMicros,
         newComparison,
         retentionChangeMicros,
-        oldestLoadMicros);
+        oldestLoadMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
   }
 
   Deliveries withRetentionChange(long timeMicros) {
     return new Deliveries(
-        inputs, pushMicros, directWriteMicros, comparison, timeMicros, oldestLoadMicros);
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        timeMicros,
+        oldestLoadMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
   }
 
-  Deliveries withLoad(long dataMicros) {
-    return dataMicros == NONE || (oldestLoadMicros != NONE && oldestLoadMicros <= dataMicros)
-        ? this
-        : new Deliveries(
-            inputs, pushMicros, directWriteMicros, comparison, retentionChangeMicros, dataMicros);
+  Deliveries withLoad(long dataMicros, boolean isAsOf) {
+    long oldestMicros =
+        dataMicros == NONE || (oldestLoadMicros != NONE && oldestLoadMicros <= dataMicros)
+            ? oldestLoadMicros
+            : dataMicros;
+    return new Deliveries(
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros,
+        oldestMicros,
+        statesAsOf || isAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
   }
 
   /** Returns whether all streamed rows after a time came from partitions that are still read. */
@@ -81,5 +137,33 @@ public record Deliveries(
         && inputs.stream()
             .filter(input -> input.checkpointMicros() > timeMicros)
             .allMatch(input -> input.positions() != null && !input.ended());
+  }
+
+  Deliveries withUnpositionedStart(long timeMicros) {
+    return new Deliveries(
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros,
+        oldestLoadMicros,
+        statesAsOf,
+        timeMicros,
+        coveredWithoutInputs,
+        evictedWriters);
+  }
+
+  Deliveries withCoveredWithoutInputs(List<Interval> intervals) {
+    return new Deliveries(
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros,
+        oldestLoadMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        intervals,
+        evictedWriters);
   }
 }

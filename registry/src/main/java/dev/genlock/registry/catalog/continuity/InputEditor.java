@@ -3,7 +3,6 @@ package dev.genlock.registry.catalog.continuity;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
-import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,17 +12,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Owns the rules by which writer sessions change the inputs of one source generation. */
 public final class InputEditor {
+  private static final int MAX_EVICTED_WRITER_COUNT = 4096;
+
   private final ProgressEditor progress;
   private final SourceProgress before;
   private final int generation;
   private final long nowMicros;
   private final Predicate<WriterId> isOpen;
   private final Map<InputId, InputState> inputs = new LinkedHashMap<>();
+  private List<EvictedWriter> evictedWriters;
 
   InputEditor(ProgressEditor progress, int generation, long nowMicros, Predicate<WriterId> isOpen) {
     this.progress = progress;
@@ -32,15 +36,32 @@ public final class InputEditor {
     this.isOpen = isOpen;
     before = progress.toProgress();
     before.listInputs().forEach(this::putInput);
+    evictedWriters = Objects.requireNonNull(before.deliveries()).evictedWriters();
   }
 
   List<InputState> toInputs() {
     return List.copyOf(inputs.values());
   }
 
+  List<EvictedWriter> getEvictedWriters() {
+    return evictedWriters;
+  }
+
   /** The inputs of a writer that opens again lag from their last proof on. */
   public void openWriter(WriterId writer) {
     listInputs(writer).forEach(input -> putInput(input.withWriters(input.writers(), false)));
+  }
+
+  /** Makes the lag of a session without a checkpoint outlast its close. */
+  public void keepUnstartedLag(WriterId writerId, WriterState writer) {
+    boolean isFeeder = writerId.generation() != generation;
+    if (progress.isLate(before.findUnstartedLagMicros(writer, isFeeder), nowMicros)) {
+      InputState placeholder = InputState.createPlaceholder(writerId, writer.openedMicros());
+      InputState input = inputs.getOrDefault(placeholder.id(), placeholder);
+      List<WriterId> writers = listOtherWriters(input, writerId);
+      writers.add(writerId);
+      putInput(input.withWriters(writers, false));
+    }
   }
 
   /** Ends the inputs that no open session reads any more; a lagging one only if {@code forced}. */
@@ -52,6 +73,7 @@ public final class InputEditor {
         putInput(input.withWriters(input.writers(), true));
       }
     }
+    inputs.values().removeIf(input -> input.ended() && input.isPlaceholder());
   }
 
   /** Assigns the inputs of a retired feeder to the same writer names on this generation. */
@@ -73,6 +95,7 @@ public final class InputEditor {
    */
   public void evictWriter(WriterId evicted, int maxPartitionCount) {
     int keptPartitionCount = 0;
+    List<InputState> removed = new ArrayList<>();
     for (InputState input :
         inputs.values().stream()
             .sorted(Comparator.comparingLong(InputState::checkpointMicros).reversed())
@@ -85,14 +108,61 @@ public final class InputEditor {
           putInput(input.withWriters(others, true));
         } else {
           removeInput(input);
+          removed.add(input);
         }
       }
+    }
+    inputs.replaceAll((_, input) -> input.detachFirstWriter(evicted));
+    new StartGaps(before, progress.getMaxLagMicros())
+        .listGapsForEviction(removed)
+        .forEach(progress::addGap);
+    progress.coverWithoutInputs(removed.stream().map(InputState::toDeliveredInterval).toList());
+    addEvictedWriter(
+        evicted.name(), removed.stream().filter(input -> input.id().writer() != null).toList());
+  }
+
+  private void addEvictedWriter(String name, List<InputState> ownInputs) {
+    if (!ownInputs.isEmpty()) {
+      int droppedCount = evictedWriters.size() < MAX_EVICTED_WRITER_COUNT ? 0 : 1;
+      evictedWriters =
+          Stream.concat(
+                  evictedWriters.stream().skip(droppedCount),
+                  Stream.of(EvictedWriter.fromInputs(name, ownInputs)))
+              .toList();
+    }
+  }
+
+  /** Recreates the inputs {@code ids} of a writer's first checkpoint, if it was evicted before. */
+  private void restoreEvictedInputs(WriterCheckpoint checkpoint, Set<InputId> ids) {
+    long nameHash = EvictedWriter.hashName(checkpoint.writerId().name());
+    for (EvictedWriter evicted : evictedWriters) {
+      if (evicted.nameHash() == nameHash) {
+        ids.stream()
+            .filter(id -> id.writer() != null)
+            .forEach(id -> inputs.putIfAbsent(id, evicted.toInput(id, checkpoint)));
+        evictedWriters = evictedWriters.stream().filter(other -> !other.equals(evicted)).toList();
+      }
+    }
+  }
+
+  /** Positions show what the writer has missed, whereas without them the lag becomes a gap. */
+  private void removePlaceholder(WriterCheckpoint checkpoint) {
+    InputState input = inputs.get(InputId.ofWriter(checkpoint.writerId().name()));
+    if (input != null && input.isPlaceholder()) {
+      removeInput(checkpoint.partitions().isEmpty() ? input.withSilenceUntil(nowMicros) : input);
     }
   }
 
   /** Records a checkpoint of a writer of this generation, or of one that feeds it. */
   public void addCheckpoint(WriterCheckpoint checkpoint) {
+    removePlaceholder(checkpoint);
     Set<InputId> provenIds = findProvenInputs(checkpoint);
+    if (checkpoint.previous().checkpoint() == null) {
+      restoreEvictedInputs(checkpoint, provenIds);
+    }
+    if (checkpoint.partitions().isEmpty()) {
+      progress.recordUnpositionedStart(checkpoint.saved().provenMicros());
+    }
     Set<InputId> withdrawnIds = new HashSet<>();
     boolean followsOwnWriters = provenIds.stream().allMatch(this::hasOwnOpenWriter);
     for (InputState input : listInputs(checkpoint.writerId())) {
@@ -112,6 +182,7 @@ public final class InputEditor {
         .filter(Objects::nonNull)
         .forEach(knownTopics::add);
     long sinceMicros = computeSinceMicros(checkpoint);
+    OptionalLong statedStartMicros = checkpoint.findStatedStartMicros();
     List<Interval> intervals = new ArrayList<>();
     for (InputId id : provenIds) {
       InputState known = inputs.get(id);
@@ -120,6 +191,8 @@ public final class InputEditor {
               ? createInput(id, checkpoint, sinceMicros, knownTopics.contains(id.findTopic()))
               : recordSilence(known, checkpoint);
       input = advanceInput(input, checkpoint);
+      input =
+          input.withLateStart(checkpoint.updateLateStart(input, known == null, statedStartMicros));
       putInput(input);
       if (input.sinceMicros() <= input.provenMicros()) {
         intervals.add(new Interval(input.sinceMicros(), input.provenMicros()));
@@ -267,12 +340,14 @@ public final class InputEditor {
         partition == null
             ? null
             : DeliveredPositions.startAt(isTopicKnown ? 0 : checkpoint.getFirstPosition(partition)),
-        List.of());
+        List.of(),
+        null);
   }
 
   /**
    * Returns the time from which a new input counts as progress. Its backlog does not replace the
-   * records of another stream, so only the first stream continues the loads before it.
+   * records of another stream, so only the first stream continues the loads before it. {@link
+   * StartGaps} judges a late start after a load that has a date.
    */
   private long computeSinceMicros(WriterCheckpoint checkpoint) {
     long provenMicros = checkpoint.saved().provenMicros();
@@ -283,21 +358,13 @@ public final class InputEditor {
     long sinceMicros;
     if (before.streamMicros() != NONE || (isFeeder && checkpoint.hasLateStart())) {
       sinceMicros = progress.isLate(provenMicros, nowMicros) ? nowMicros : provenMicros;
-    } else if (checkpoint.partitions().isEmpty() || checkpoint.hasLateStart()) {
-      sinceMicros = findCompleteSinceMicros(checkpoint.saved());
+    } else if (checkpoint.partitions().isEmpty()
+        || (checkpoint.hasLateStart() && before.getLoadMicros() == NONE)) {
+      sinceMicros = provenMicros;
     } else {
       sinceMicros = NONE;
     }
     return Math.max(sinceMicros, before.covered().getLast().startMicros());
-  }
-
-  /** The first watermark is that of the oldest partition, whereas others may start later. */
-  private static long findCompleteSinceMicros(WriterState.Checkpoint checkpoint) {
-    return Objects.requireNonNullElse(checkpoint.createdTimeBases(), List.<CreatedTimeBase>of())
-        .stream()
-        .filter(base -> base.hasMarkerNumber(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER))
-        .mapToLong(CreatedTimeBase::decodeMarkerValue)
-        .reduce(checkpoint.provenMicros(), Math::max);
   }
 
   private List<InputState> listInputs(WriterId writer) {

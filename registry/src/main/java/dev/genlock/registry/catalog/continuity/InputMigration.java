@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.continuity;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.protocol.admin.CreatedTimeBase;
+import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.registry.catalog.continuity.DeliveredPositions.MissingRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,7 +42,19 @@ public final class InputMigration {
         NONE,
         ComparisonState.EMPTY,
         NONE,
-        estimateOldestLoadMicros(progress));
+        estimateOldestLoadMicros(progress),
+        progress.lastAsOf() != null,
+        NONE,
+        List.of(new Interval(0, Math.max(0, estimateCoveredMicros(progress)))),
+        List.of());
+  }
+
+  /** Earlier versions have judged the starts of their streams, and a load covers up to its date. */
+  private static long estimateCoveredMicros(SourceProgress progress) {
+    SourceProgress.Arrival asOf = progress.lastAsOf();
+    return progress.streamMicros() != NONE
+        ? progress.streamMicros()
+        : Math.max(progress.newestEventMicros(), asOf == null ? NONE : asOf.dataMicros());
   }
 
   /** The first progress was a load if no stream has written. */
@@ -78,7 +91,7 @@ public final class InputMigration {
           inputs.getOrDefault(
               id,
               new InputState(
-                  id, List.of(), true, writerId, sinceMicros, NONE, NONE, null, List.of()));
+                  id, List.of(), true, writerId, sinceMicros, NONE, NONE, null, List.of(), null));
       if (id.partition() != null) {
         input = input.withPositions(mergePositions(input, writerId, writer, id.partition()));
       }

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param firstWriter the writer whose start position is the start of the input, if any
  * @param sinceMicros the time from which the input counts as progress of the generation
  * @param provenMicros every older record is delivered or recorded as missing
- * @param checkpointMicros the time of the last checkpoint
+ * @param checkpointMicros the time of the last checkpoint, or {@code NONE} for a placeholder
  * @param positions null for an input without positions
  * @param silences the lags that ended without positions
+ * @param lateStart null unless {@code firstWriter} has stated a start above position 0
  */
 public record InputState(
     InputId id,
@@ -26,8 +27,68 @@ public record InputState(
     long provenMicros,
     long checkpointMicros,
     @Nullable DeliveredPositions positions,
-    List<Interval> silences) {
+    List<Interval> silences,
+    @Nullable LateStart lateStart) {
   private static final int MAX_SILENCE_COUNT = 8;
+
+  /** Stands for the unknown inputs of a session that was closed before its first checkpoint. */
+  static InputState createPlaceholder(WriterId writer, long openedMicros) {
+    return new InputState(
+        InputId.ofWriter(writer.name()),
+        List.of(writer),
+        false,
+        null,
+        openedMicros,
+        openedMicros,
+        SourceProgress.NONE,
+        null,
+        List.of(),
+        null);
+  }
+
+  boolean isPlaceholder() {
+    return checkpointMicros == SourceProgress.NONE;
+  }
+
+  /** Returns the time from which no record is known to precede the input's start. */
+  long getStartMicros() {
+    return lateStart != null ? lateStart.timeMicros() : positions == null ? sinceMicros : 0;
+  }
+
+  Interval toDeliveredInterval() {
+    return new Interval(getStartMicros(), Math.max(getStartMicros(), provenMicros));
+  }
+
+  /** A later writer with the name of {@code evicted} must not move the start of the input. */
+  InputState detachFirstWriter(WriterId evicted) {
+    return !evicted.equals(firstWriter)
+        ? this
+        : new InputState(
+            id,
+            writers,
+            ended,
+            new WriterId(evicted.generation(), evicted.name() + " (evicted)"),
+            sinceMicros,
+            provenMicros,
+            checkpointMicros,
+            positions,
+            silences,
+            lateStart);
+  }
+
+  InputState withLateStart(@Nullable LateStart newLateStart) {
+    return new InputState(
+        id,
+        writers,
+        ended,
+        firstWriter,
+        sinceMicros,
+        provenMicros,
+        checkpointMicros,
+        positions,
+        silences,
+        newLateStart);
+  }
 
   InputState withWriters(List<WriterId> newWriters, boolean newEnded) {
     return new InputState(
@@ -39,7 +100,8 @@ public record InputState(
         provenMicros,
         checkpointMicros,
         positions,
-        silences);
+        silences,
+        lateStart);
   }
 
   InputState withCheckpoint(WriterState.Checkpoint checkpoint) {
@@ -52,7 +114,8 @@ public record InputState(
         Math.max(provenMicros, checkpoint.provenMicros()),
         Math.max(checkpointMicros, checkpoint.timeMicros()),
         positions,
-        silences);
+        silences,
+        lateStart);
   }
 
   /** Positions show exactly which records are missing, so they replace the silences. */
@@ -66,7 +129,8 @@ public record InputState(
         provenMicros,
         checkpointMicros,
         newPositions,
-        List.of());
+        List.of(),
+        lateStart);
   }
 
   InputState withSilenceUntil(long endMicros) {
@@ -85,7 +149,8 @@ public record InputState(
         provenMicros,
         checkpointMicros,
         positions,
-        List.copyOf(all));
+        List.copyOf(all),
+        lateStart);
   }
 
   boolean hasWriterNamed(String name) {

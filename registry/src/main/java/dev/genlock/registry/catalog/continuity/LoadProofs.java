@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.protocol.control.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ public record LoadProofs(
     long replacedMicros,
     @Nullable Successor successor,
     SourceProgress.@Nullable Arrival provenEventTime,
-    SourceProgress.@Nullable Arrival lastAsOf) {
+    SourceProgress.@Nullable Arrival lastAsOf,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restatements restatements) {
 
   public static LoadProofs of(SourceProgress progress) {
     return new LoadProofs(
@@ -27,7 +29,8 @@ public record LoadProofs(
         progress.replacedMicros(),
         progress.successor(),
         progress.provenEventTime(),
-        progress.lastAsOf());
+        progress.lastAsOf(),
+        progress.deliveries() == null ? null : progress.getComparisonState().restatements());
   }
 
   public LoadProofs toIncomplete() {
@@ -40,7 +43,8 @@ public record LoadProofs(
         replacedMicros,
         successor,
         provenEventTime,
-        lastAsOf);
+        lastAsOf,
+        restatements);
   }
 
   /**
@@ -70,7 +74,8 @@ public record LoadProofs(
         Math.min(replacedMicros, asOfMicros),
         successor,
         keepsArrivals ? provenEventTime : truncateArrival(provenEventTime, asOfMicros),
-        keepsArrivals ? lastAsOf : truncateArrival(lastAsOf, asOfMicros));
+        keepsArrivals ? lastAsOf : truncateArrival(lastAsOf, asOfMicros),
+        restatements);
   }
 
   /** Keeps the delay between data time and cluster time, by which later loads are dated. */

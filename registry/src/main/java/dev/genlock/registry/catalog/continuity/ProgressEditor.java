@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Owns the rules by which pushes, checkpoints and loads change a {@link SourceProgress}. */
 public final class ProgressEditor {
   /** A load is current if its data is at most this late, even under a shorter max_lag. */
-  private static final long MIN_LOAD_TOLERANCE_MICROS = 30_000_000;
+  static final long MIN_LOAD_TOLERANCE_MICROS = 30_000_000;
 
   private static final int MAX_INTERVAL_COUNT = 32;
   private static final int MAX_REPORTED_GAP_COUNT = 16;
@@ -120,9 +120,28 @@ public final class ProgressEditor {
 
   /** Records periods in which pushes advanced a key. */
   public void addPushProgress(List<Interval> intervals) {
+    intervals.stream()
+        .mapToLong(Interval::startMicros)
+        .min()
+        .ifPresent(this::recordUnpositionedStart);
+    coverWithoutInputs(intervals);
     addStreamProgress(intervals);
     for (Interval interval : intervals) {
       deliveries = deliveries == null ? null : deliveries.withPush(interval.endMicros());
+    }
+  }
+
+  /** Must precede the stream's progress, as only the first stream counts. */
+  void recordUnpositionedStart(long timeMicros) {
+    if (deliveries != null && streamMicros == NONE) {
+      deliveries = deliveries.withUnpositionedStart(timeMicros);
+    }
+  }
+
+  void coverWithoutInputs(List<Interval> intervals) {
+    if (deliveries != null && !intervals.isEmpty()) {
+      deliveries =
+          deliveries.withCoveredWithoutInputs(unite(deliveries.coveredWithoutInputs(), intervals));
     }
   }
 
@@ -150,7 +169,9 @@ public final class ProgressEditor {
   public void editInputs(int generation, Predicate<WriterId> isOpen, Consumer<InputEditor> edit) {
     InputEditor editor = new InputEditor(this, generation, nowMicros, isOpen);
     edit.accept(editor);
-    deliveries = Objects.requireNonNull(deliveries).withInputs(editor.toInputs());
+    deliveries =
+        Objects.requireNonNull(deliveries)
+            .withInputs(editor.toInputs(), editor.getEvictedWriters());
   }
 
   /** Changes the records of missed rows, from version 3 on. It converts that of older versions. */
@@ -265,7 +286,16 @@ public final class ProgressEditor {
       replacedMicros = Math.max(replacedMicros, asOfMicros != NONE ? asOfMicros : eventMicros);
     }
     if (deliveries != null) {
-      deliveries = deliveries.withLoad(asOfMicros != NONE ? asOfMicros : eventMicros);
+      long dateMicros = asOfMicros != NONE ? asOfMicros : eventMicros;
+      deliveries =
+          deliveries.withLoad(
+              dateMicros,
+              asOfMicros != NONE && (load.full() || deliveries.oldestLoadMicros() == NONE));
+      if (!load.full() && dateMicros > 0) {
+        // Before any stream, covered shows the gaps between loads.
+        coverWithoutInputs(
+            List.of(new Interval(streamMicros == NONE ? 0 : dateMicros, dateMicros)));
+      }
     }
     boolean advanced;
     long currentAtMicros;
@@ -344,15 +374,19 @@ public final class ProgressEditor {
     endReplacedLag();
   }
 
-  /** If an older snapshot has undone the newest, its reload proves what its first load had. */
+  /** If an older snapshot has undone the newest, a load up to its date is dated by its arrival. */
   private void restoreFirstArrival(SealLoad load) {
     Instant dataTime = load.asOf() != null ? load.asOf() : load.newestEventTime();
     Arrival arrival = load.asOf() != null ? lastAsOf : provenEventTime;
-    if (dataTime != null
-        && arrival != null
-        && arrival.dataMicros() == Timestamps.toMicros(dataTime)
-        && arrival.clusterMicros() > getLastProgressMicros()) {
-      long endMicros = arrival.clusterMicros();
+    if (dataTime == null
+        || arrival == null
+        || Timestamps.toMicros(dataTime) > arrival.dataMicros()) {
+      return;
+    }
+    long endMicros =
+        Math.min(
+            arrival.clusterMicros(), arrival.estimateClusterMicros(Timestamps.toMicros(dataTime)));
+    if (endMicros > getLastProgressMicros()) {
       cover(List.of(new Interval(Math.min(snapshotMicros, endMicros), endMicros)));
       observedProgressMicros = endMicros;
     }
@@ -376,7 +410,12 @@ public final class ProgressEditor {
     lastAsOf = proofs.lastAsOf();
     observedProgressMicros = Math.min(observedProgressMicros, getLastProgressMicros());
     if (deliveries != null) {
-      editComparison(ComparisonEditor::updateReplacedRecords);
+      editComparison(
+          comparison -> {
+            comparison.updateReplacedRecords();
+            comparison.restoreRestatements(
+                Objects.requireNonNullElse(proofs.restatements(), Restatements.NONE));
+          });
     }
   }
 

@@ -115,6 +115,7 @@ public record SourceProgress(
     listInputs()
         .forEach(input -> gaps.addAll(input.listGapsSince(this, maxLagMicros, minEndMicros)));
     gaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
+    gaps.addAll(new StartGaps(this, maxLagMicros).listGaps());
     if (successor != null && successor.resumed()) {
       gaps.add(successor.toGap());
     }
@@ -125,6 +126,19 @@ public record SourceProgress(
   /** Release 0.1.0 saved no such time, so the snapshot of the generation's load stands in. */
   public long computeHistoryMicros() {
     return historyMicros == 0 ? snapshotMicros : historyMicros;
+  }
+
+  /**
+   * Returns whether the first rows, or the records before the initial load's seal, may be missing.
+   */
+  public boolean mayReceiveHistory() {
+    long sealMicros = getComparisonState().initialLoadMicros();
+    return !complete
+        || covered.isEmpty()
+        || writers.values().stream()
+            .anyMatch(writer -> writer.open() && writer.checkpoint() == null)
+        || listInputs().stream()
+            .anyMatch(input -> !input.ended() && input.provenMicros() < sealMicros);
   }
 
   public ComparisonState getComparisonState() {
@@ -160,9 +174,33 @@ public record SourceProgress(
     if (deliveries == null) {
       return null;
     }
-    long loadMicros = replacedMicros != NONE ? replacedMicros : deliveries.oldestLoadMicros();
+    long loadMicros = getLoadMicros();
     long micros = loadMicros != NONE ? loadMicros : deliveries.pushMicros();
     return micros == NONE ? null : Timestamps.toInstant(micros);
+  }
+
+  /** Returns the date of the replace load, or else of the oldest merge load, or {@link #NONE}. */
+  long getLoadMicros() {
+    // The snapshots of release 0.1.0 have 0 for no replace load.
+    return replacedMicros != NONE && replacedMicros != 0
+        ? replacedMicros
+        : Objects.requireNonNull(deliveries).oldestLoadMicros();
+  }
+
+  /**
+   * Returns the time from which {@code writer} lags for lack of a first checkpoint, or {@link
+   * #NONE}. Its inputs are unknown. It is presumed to repeat those that are read under its name,
+   * or, on a newer generation, any inputs that are all still read.
+   */
+  long findUnstartedLagMicros(WriterState writer, boolean isFeeder) {
+    List<InputState> inputs = listInputs();
+    return !writer.open()
+            || writer.checkpoint() != null
+            || (isFeeder && !inputs.isEmpty() && inputs.stream().noneMatch(InputState::ended))
+            || inputs.stream()
+                .anyMatch(input -> !input.ended() && input.hasWriterNamed(writer.name()))
+        ? NONE
+        : Math.max(writer.openedMicros(), snapshotMicros);
   }
 
   List<InputState> listInputs() {

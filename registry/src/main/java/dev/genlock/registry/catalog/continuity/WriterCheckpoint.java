@@ -2,12 +2,14 @@ package dev.genlock.registry.catalog.continuity;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.registry.catalog.continuity.DeliveredPositions.MissingRange;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,56 @@ public record WriterCheckpoint(
   boolean hasLateStart() {
     return saved.startPositions() != null
         && saved.startPositions().values().stream().anyMatch(start -> start > 0);
+  }
+
+  /** Returns the writer's upper bound on the times of the records before its start positions. */
+  OptionalLong findStatedStartMicros() {
+    return Objects.requireNonNullElse(saved.createdTimeBases(), List.<CreatedTimeBase>of()).stream()
+        .filter(base -> base.hasMarkerNumber(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER))
+        .mapToLong(CreatedTimeBase::decodeMarkerValue)
+        .max();
+  }
+
+  /**
+   * Returns the late start of {@code input}, which includes this checkpoint. Its first writer sets
+   * it, and a writer that reads up to it from an earlier position lowers it.
+   *
+   * @param statedMicros if empty, a writer's first watermark dates its start
+   */
+  @Nullable LateStart updateLateStart(
+      InputState input, boolean isNewInput, OptionalLong statedMicros) {
+    LateStart known = input.lateStart();
+    String partition = input.id().partition();
+    Long start =
+        partition == null || !partitions.contains(partition) ? null : findStartPosition(partition);
+    if (partition == null || start == null) {
+      return known;
+    }
+    Long previousPosition = previous.getPositions().get(partition);
+    if (writerId.equals(input.firstWriter())
+        && (isNewInput
+            || (known != null
+                && previousPosition != null
+                && isMovingInputStart(input, partition, previousPosition)))) {
+      long micros =
+          known == null
+              ? statedMicros.orElse(saved.provenMicros())
+              : Math.max(known.timeMicros(), statedMicros.orElse(0));
+      return start <= 0 ? null : new LateStart(start, Math.min(micros, saved.timeMicros()));
+    }
+    if (known == null
+        || start > known.position()
+        || Objects.requireNonNull(input.positions()).writerRanges().stream()
+            .noneMatch(
+                range ->
+                    range.writer().equals(writerId)
+                        && range.from() <= start
+                        && range.to() >= known.position())) {
+      return known;
+    }
+    return start <= 0
+        ? null
+        : new LateStart(start, Math.min(known.timeMicros(), statedMicros.orElse(Long.MAX_VALUE)));
   }
 
   /** Returns the lowest position of {@code partition} that the checkpoint accounts for. */

@@ -127,7 +127,10 @@ public final class DataSwitcher {
                 new DataHistory.Version(
                     sourceId, part.summary().version(), replacedNumber, load, null));
         if (Objects.requireNonNull(reports.totals().get(sourceId)).dropsTombstones()) {
-          ComparisonManager.recordDroppedTombstones(editor, sourceId, part.summary().version());
+          // The keys that the version lacks stand in for the tombstones that it drops.
+          SourceGeneration source = editor.getSource(sourceId);
+          ComparisonManager.recordDeletion(
+              editor, source, Objects.requireNonNull(source.findStagedVersion()), true);
         }
       }
       DataChangeManager.editVersions(
@@ -170,10 +173,17 @@ public final class DataSwitcher {
   private static void finishChange(
       CatalogEditor editor, DataChange change, String sourceName, Evidence evidence) {
     for (DataChange.Part part : change.parts()) {
-      updateProgress(editor, editor.getSource(part.sourceId()), change.load(), evidence);
-      if (change.load() != null) {
+      SourceGeneration source = editor.getSource(part.sourceId());
+      updateProgress(editor, source, change.load(), evidence);
+      if (change.load() == null) {
+        ComparisonManager.requireRestatements(editor, source, source.getSealedVersion());
+      } else {
         ComparisonManager.recordReplace(
-            editor, editor.getSource(part.sourceId()), part.summary().deletedRowCount());
+            editor,
+            source,
+            source.getSealedVersion(),
+            source.getServedVersion().asOfMicros(),
+            part.summary().deletedRowCount() > 0);
       }
       int number = part.summary().version();
       long epoch = editor.image.getNextEpoch();

@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataVersionsReply;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -156,13 +157,11 @@ public final class DataVersionManager {
   static void recordUnseenLoad(CatalogEditor editor, int sourceId) {
     if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
         && editor.getProgress(sourceId).deliveries() != null) {
-      DataVersion served = editor.getSource(sourceId).getServedVersion();
-      editor.editProgress(
-          sourceId,
-          progress -> {
-            progress.recordReplace(served.asOfMicros());
-            progress.editComparison(comparison -> comparison.recordDeletion(served.number()));
-          });
+      SourceGeneration source = editor.getSource(sourceId);
+      DataVersion served = source.getServedVersion();
+      long previousMicros = editor.getProgress(sourceId).replacedMicros();
+      editor.editProgress(sourceId, progress -> progress.recordReplace(served.asOfMicros()));
+      ComparisonManager.recordReplace(editor, source, served, previousMicros, true);
     }
   }
 

@@ -36,9 +36,10 @@ public final class InputManager {
             editor.editProgress(id, converted -> converted.setDeliveries(deliveries));
             // Earlier versions recorded no write that was not progress.
             editor.editProgress(id, converted -> converted.recordDirectWrite(editor.nowMicros));
-            Long floorMicros = editor.getSource(id).expiredBeforeMicros();
-            if (floorMicros != null) {
-              editor.editProgress(id, converted -> converted.recordRetentionChange(floorMicros));
+            if (editor.getSource(id).expiredBeforeMicros() != null) {
+              // The time of the change was not recorded, so this is its only upper bound.
+              editor.editProgress(
+                  id, converted -> converted.recordRetentionChange(editor.nowMicros));
             }
             if (editor.getSource(id).definition().initialLoad() == InitialLoad.REQUIRED) {
               DataVersionManager.requireLoadedArchives(editor, editor.getSource(id));

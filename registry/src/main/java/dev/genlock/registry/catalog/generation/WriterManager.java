@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * Owns writer sessions. A token is the epoch that issued it, and the image carries the newest one
@@ -58,10 +57,7 @@ public final class WriterManager {
     List<CreatedTimeBase> bases = new ArrayList<>(listCreatedTimeBases(editor, request.source()));
     if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       Set<CreatedTimeBase> ownBases = Set.copyOf(writer.getCreatedTimeBases());
-      bases.removeIf(
-          base ->
-              base.hasMarkerNumber(CreatedTimeBase.REJECTION_MARKER_NUMBER)
-                  && !ownBases.contains(base));
+      bases.removeIf(base -> base.concernsOnlyItsWriter() && !ownBases.contains(base));
     }
     bases.addAll(RestoreGaps.listUnsavedBaseMarkers(editor, writer));
     List<SourceProgress> fedProgress =
@@ -70,7 +66,7 @@ public final class WriterManager {
             : SourceManager.getFedIds(editor.getSource(sourceId)).stream()
                 .map(editor::getProgress)
                 .toList();
-    bases.addAll(listMissingBases(fedProgress, bases));
+
     return new WriterReply(
         editor.getEpoch(),
         token,
@@ -82,20 +78,28 @@ public final class WriterManager {
             .map(SourceProgress::findStoredDataTime)
             .filter(Objects::nonNull)
             .min(Comparator.naturalOrder())
-            .orElse(null));
+            .orElse(null),
+        checkpoint == null && editor.getProgress(sourceId).deliveries() != null
+            ? computeDeliveredPositions(editor, editor.getSource(sourceId))
+            : null);
   }
 
-  /** A base of 0 bounds nothing, but tells a new writer how far an evicted one has read. */
-  private static List<CreatedTimeBase> listMissingBases(
-      List<SourceProgress> generations, List<CreatedTimeBase> bases) {
-    Set<String> partitions =
-        bases.stream().map(CreatedTimeBase::partition).collect(Collectors.toSet());
-    return generations.stream()
-        .flatMap(progress -> progress.getKafkaPositions().entrySet().stream())
-        .filter(position -> !partitions.contains(position.getKey()))
-        .map(position -> new CreatedTimeBase(position.getKey(), position.getValue(), 0))
-        .distinct()
-        .toList();
+  private static Map<String, Long> computeDeliveredPositions(
+      CatalogEditor editor, SourceGeneration written) {
+    Map<String, Long> leastPositions = new TreeMap<>();
+    for (int fedId : SourceManager.getFedIds(written)) {
+      Map<String, Long> positions = editor.getProgress(fedId).getKafkaPositions();
+      // The rows of a compacted topic are saved up to the bases, which precede their positions.
+      editor.getGenerations(written).stream()
+          .filter(feeder -> SourceManager.getFedIds(feeder).contains(fedId))
+          .flatMap(feeder -> editor.getProgress(feeder.id()).writers().values().stream())
+          .flatMap(writer -> writer.getCreatedTimeBases().stream())
+          .filter(base -> base.baseMicros() >= 0)
+          .forEach(base -> positions.merge(base.partition(), base.position(), Math::max));
+      positions.forEach(
+          (partition, position) -> leastPositions.merge(partition, position, Math::min));
+    }
+    return leastPositions;
   }
 
   /** A new writer of a partition must order its rows after those that other writers have saved. */
@@ -201,6 +205,11 @@ public final class WriterManager {
       if (writer.open()) {
         checkToken(editor, source.id(), writer, forced ? writer.token() : request.token());
         issueToken(editor, source.id(), writer, false);
+        if (!forced) {
+          WriterId writerId = new WriterId(source.number(), name);
+          InputManager.editFedInputs(
+              editor, source, inputs -> inputs.keepUnstartedLag(writerId, writer));
+        }
       }
     }
     InputManager.editFedInputs(editor, source, inputs -> inputs.closeWriter(name, forced));

@@ -140,25 +140,22 @@ public final class ComparisonManager {
     }
   }
 
-  private static void recordDeletion(
+  /**
+   * Records that the load of {@code version} lacks keys, if it has deleted rows or tombstones, or
+   * if only snapshots have written another generation with the same keys.
+   */
+  public static void recordDeletion(
       CatalogEditor editor, SourceGeneration source, DataVersion version, boolean hasDeletedRows) {
-    if (hasDeletedRows
-        || listTargets(editor, source).stream()
-            .filter(target -> target.keyspaceId() == source.keyspaceId())
-            .map(target -> editor.getProgress(target.id()))
-            .anyMatch(
-                target ->
-                    target.streamMicros() == NONE
-                        && version.asOfMicros() >= target.replacedMicros())) {
+    if (isEnabled(editor)
+        && (hasDeletedRows
+            || listTargets(editor, source).stream()
+                .filter(target -> target.keyspaceId() == source.keyspaceId())
+                .map(target -> editor.getProgress(target.id()))
+                .anyMatch(
+                    target ->
+                        target.streamMicros() == NONE
+                            && version.asOfMicros() >= target.replacedMicros()))) {
       edit(editor, source.id(), comparison -> comparison.recordDeletion(version.number()));
-    }
-  }
-
-  /** The keys that {@code versionNumber} lacks stand in for the tombstones that it drops. */
-  public static void recordDroppedTombstones(
-      CatalogEditor editor, int sourceId, int versionNumber) {
-    if (isEnabled(editor)) {
-      edit(editor, sourceId, comparison -> comparison.recordDeletion(versionNumber));
     }
   }
 
@@ -175,24 +172,58 @@ public final class ComparisonManager {
   }
 
   /**
-   * Records that a replace load of {@code source} has finished. Its snapshot may also lack keys of
-   * a generation that only snapshots have written, although it has deleted none itself.
+   * Records that the replace load of {@code version} has finished.
+   *
+   * @param previousAsOfMicros the as-of time of the version that it replaced
    */
   public static void recordReplace(
-      CatalogEditor editor, SourceGeneration source, long deletedRowCount) {
+      CatalogEditor editor,
+      SourceGeneration source,
+      DataVersion version,
+      long previousAsOfMicros,
+      boolean hasDeletedRows) {
     if (!isEnabled(editor)) {
       return;
     }
-    DataVersion staged = Objects.requireNonNull(source.findStagedVersion());
-    long asOfMicros = staged.asOfMicros();
-    recordDeletion(editor, source, staged, deletedRowCount > 0);
+    long asOfMicros = version.asOfMicros();
+    recordDeletion(editor, source, version, hasDeletedRows);
+    boolean isRestatement = asOfMicros <= previousAsOfMicros;
+    int otherRound =
+        editor.getGenerations(source).stream()
+            .filter(other -> other.keyspaceId() != source.keyspaceId())
+            .mapToInt(other -> getState(editor, other.id()).restatements().round())
+            .max()
+            .orElse(0);
+    edit(editor, source.id(), c -> c.advanceRound(isRestatement, hasDeletedRows, otherRound));
+    if (isRestatement && hasDeletedRows) {
+      requireRestatements(editor, source, version);
+    }
     for (SourceGeneration target : listTargets(editor, source)) {
       SourceProgress progress = editor.getProgress(target.id());
       if (target.keyspaceId() != source.keyspaceId()
-          && deletedRowCount > 0
+          && hasDeletedRows
           && isAhead(asOfMicros, progress.replacedMicros())
           && asOfMicros > getFloorMicros(editor, target, source)) {
         edit(editor, target.id(), c -> c.recordMissedRows(source.number(), asOfMicros, asOfMicros));
+      }
+    }
+  }
+
+  /**
+   * Makes the generations with other entities need the restated deletes of {@code version}, which
+   * is now served. Those with an earlier snapshot are judged by the as-of times instead.
+   */
+  public static void requireRestatements(
+      CatalogEditor editor, SourceGeneration source, DataVersion version) {
+    if (!isEnabled(editor)) {
+      return;
+    }
+    int round = getState(editor, source.id()).restatements().deletionRound();
+    for (SourceGeneration target : listTargets(editor, source)) {
+      if (target.keyspaceId() != source.keyspaceId()) {
+        boolean mayRise =
+            !isAhead(version.asOfMicros(), editor.getProgress(target.id()).replacedMicros());
+        edit(editor, target.id(), c -> c.requireRound(source.number(), round, mayRise));
       }
     }
   }
@@ -304,7 +335,9 @@ public final class ComparisonManager {
         editor.getProgress(source.id()).computeHistoryMicros(),
         served.number() >= state.firstDeletionNumber() ? served.asOfMicros() : NONE,
         served.number(),
-        state.initialLoadMicros());
+        state.initialLoadMicros(),
+        editor.getProgress(source.id()).mayReceiveHistory()
+            || (served.number() == 0 && source.findStagedVersion() != null));
   }
 
   private static List<Integer> listSameKeyIds(CatalogEditor editor, SourceGeneration target) {

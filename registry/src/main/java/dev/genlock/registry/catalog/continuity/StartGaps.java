@@ -1,0 +1,117 @@
+package dev.genlock.registry.catalog.continuity;
+
+import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
+
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the periods between the date of a generation's loaded rows and the start of a stream. They
+ * are derived from both times, so the order of the load and the start does not matter.
+ */
+final class StartGaps {
+  private final SourceProgress progress;
+  private final long maxLagMicros;
+
+  StartGaps(SourceProgress progress, long maxLagMicros) {
+    this.progress = progress;
+    this.maxLagMicros = maxLagMicros;
+  }
+
+  /** Returns at most one gap for each writer, that of its input with the latest start. */
+  List<Gap> listGaps() {
+    Deliveries deliveries = progress.deliveries();
+    if (deliveries == null || progress.getLoadMicros() == NONE) {
+      return List.of();
+    }
+    List<Gap> gaps = listGaps(deliveries.inputs(), progress.getLoadMicros());
+
+    long startMicros = deliveries.unpositionedStartMicros();
+    // No position shows that earlier updates exist, so only a stated as-of time implies them.
+    if (deliveries.statesAsOf() && startMicros != NONE) {
+      Interval period =
+          findUncoveredPeriod(progress.getLoadMicros(), startMicros, deliveries.inputs());
+      if (period != null
+          && period.endMicros() - period.startMicros() > ProgressEditor.MIN_LOAD_TOLERANCE_MICROS) {
+        String reason =
+            "the first writes had no positions, and followed the load's as-of time by more than max_lag";
+        gaps.add(new Gap(period.startMicros(), period.endMicros(), reason));
+      }
+    }
+    return gaps;
+  }
+
+  /**
+   * Returns the gaps that must outlast {@code inputs}, and those that an older load brings back.
+   */
+  List<Gap> listGapsForEviction(List<InputState> inputs) {
+    List<Gap> gaps = listGaps(inputs, progress.getLoadMicros());
+    for (Gap gap :
+        listGaps(inputs, Objects.requireNonNull(progress.deliveries()).oldestLoadMicros())) {
+      gaps.add(new Gap(gap.startMicros(), gap.endMicros() - maxLagMicros, gap.reason()));
+    }
+    return gaps;
+  }
+
+  private List<Gap> listGaps(List<InputState> inputs, long loadMicros) {
+    Map<WriterId, InputState> latestInputs = new LinkedHashMap<>();
+    for (InputState input : inputs) {
+      if (loadMicros != NONE && input.lateStart() != null && input.getStartMicros() > loadMicros) {
+        latestInputs.merge(
+            Objects.requireNonNull(input.firstWriter()),
+            input,
+            (first, second) -> first.getStartMicros() >= second.getStartMicros() ? first : second);
+      }
+    }
+    List<Gap> gaps = new ArrayList<>();
+    latestInputs.forEach(
+        (writer, input) -> {
+          List<InputState> predecessors =
+              progress.listInputs().stream().filter(other -> isPredecessor(other, writer)).toList();
+          Interval period = findUncoveredPeriod(loadMicros, input.getStartMicros(), predecessors);
+          if (period != null) {
+            String reason =
+                ("%s was first read at position %d, and its earlier records may be newer than the loaded rows;"
+                        + " a writer that starts earlier ends the gap, as does closing a session that this input replaces")
+                    .formatted(
+                        input.id().formatName(),
+                        Objects.requireNonNull(input.lateStart()).position());
+            gaps.add(new Gap(period.startMicros(), period.endMicros(), reason));
+          }
+        });
+    return gaps;
+  }
+
+  /**
+   * The inputs of {@code writer} may continue one that has ended, or that an older generation's
+   * writer began. Any other input has records of its own.
+   */
+  private static boolean isPredecessor(InputState input, WriterId writer) {
+    WriterId first = input.firstWriter();
+    return first != null
+        && !first.equals(writer)
+        && (input.ended() || first.generation() < writer.generation());
+  }
+
+  /** Returns the last period before {@code startMicros} that exceeds max_lag without a delivery. */
+  private @Nullable Interval findUncoveredPeriod(
+      long loadMicros, long startMicros, List<InputState> predecessors) {
+    List<Interval> intervals =
+        new ArrayList<>(Objects.requireNonNull(progress.deliveries()).coveredWithoutInputs());
+    intervals.add(new Interval(0, Math.max(0, loadMicros)));
+    predecessors.forEach(input -> intervals.add(input.toDeliveredInterval()));
+    intervals.removeIf(interval -> interval.startMicros() > startMicros);
+    intervals.add(new Interval(startMicros, startMicros));
+    List<Interval> merged = Interval.merge(intervals, maxLagMicros);
+    return merged.size() == 1
+        ? null
+        : new Interval(
+            /* startMicros= */ merged.get(merged.size() - 2).endMicros(),
+            /* endMicros= */ merged.getLast().startMicros());
+  }
+}
