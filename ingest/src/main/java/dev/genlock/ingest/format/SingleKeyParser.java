@@ -25,6 +25,7 @@ public final class SingleKeyParser {
   private final @Nullable KeyFormat configuredFormat;
   private final Set<KeyFormat> observedFormats = EnumSet.noneOf(KeyFormat.class);
   private boolean hasObjectAsText;
+  private boolean hasObservedRow;
 
   public SingleKeyParser(String field, boolean isString, @Nullable KeyFormat configuredFormat) {
     this.field = field;
@@ -35,6 +36,7 @@ public final class SingleKeyParser {
   /** Notes how {@code key} encodes the key field of the row {@code fields}. */
   public void observeRow(byte[] key, Map<String, @Nullable Object> fields) {
     if (configuredFormat == null && isString && fields.get(field) instanceof String value) {
+      hasObservedRow = true;
       if (Arrays.equals(key, value.getBytes(UTF_8))) {
         observedFormats.add(KeyFormat.TEXT);
         hasObjectAsText |= value.contains(field) && hasKeyField(tryParseJson(key));
@@ -60,7 +62,12 @@ public final class SingleKeyParser {
 
   private KeyFormat inferFormat(byte[] key) {
     Object json = tryParseJson(key);
-    if (json == null) {
+    if (json == null && hasObservedRow && observedFormats.isEmpty()) {
+      throw new AmbiguousRecordException(
+          ("no row's record key is its %s as text or as JSON, so this record may delete no row; make the producer send such keys,"
+                  + " and set --key-format text to continue")
+              .formatted(field));
+    } else if (json == null) {
       return KeyFormat.TEXT;
     } else if (!isString || (hasKeyField(json) && !hasObjectAsText)) {
       return KeyFormat.JSON;

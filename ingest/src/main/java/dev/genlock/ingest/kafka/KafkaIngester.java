@@ -9,6 +9,7 @@ import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.SchemaRegistryClient;
 import dev.genlock.ingest.format.SchemaRegistryException;
@@ -81,6 +82,7 @@ public final class KafkaIngester implements AutoCloseable {
   private final TopicReader reader;
   private final @Nullable SchemaRegistryClient schemaRegistry;
   private final WriterSession session;
+  private final RecordClock recordClock;
   private final RecordDecoder decoder;
   private final DeleteResolver deleteResolver;
   private final UncheckpointedOffsets uncheckpointedOffsets;
@@ -131,7 +133,10 @@ public final class KafkaIngester implements AutoCloseable {
     session = client.openSession(writer, settings.writerName());
     reader.resumeSession(session);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
-    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry);
+    recordClock =
+        new RecordClock(
+            client::getClusterTimeMicros, () -> Timestamps.toMicros(Instant.now()), () -> stopping);
+    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry, recordClock);
     deleteOrder =
         new DeleteOrderTracker(session.getResumeCreatedTimeBases(), DeleteOrderTracker.MAX_BYTES);
     deleteResolver = new DeleteResolver(client.getBulkClient(), writer.getSource());
@@ -236,7 +241,11 @@ public final class KafkaIngester implements AutoCloseable {
     long clusterMicros = client.getClusterTimeMicros();
     try {
       Map<String, Long> endOffsets = reader.refreshPartitions(listener, clusterMicros);
-      watermarks.addSample(clusterMicros, endOffsets);
+      if (reader.getSilentReplicas().isEmpty()) {
+        watermarks.addSample(clusterMicros, endOffsets);
+      } else {
+        LOG.warn("The watermark waits for the in-sync replicas {}", reader.getSilentReplicas());
+      }
       uncheckpointedOffsets.observeEndOffsets(endOffsets);
       Map<String, Long> positions = reader.getPositions();
       lagOffsetCount =
@@ -270,9 +279,9 @@ public final class KafkaIngester implements AutoCloseable {
   /** Fills a block with the records that the consumer has fetched, a few in each poll. */
   private void readAvailableRecords(long deadlineNanos) {
     Checkpoint first = savedPositions.isEmpty() ? captureCheckpoint() : null;
-    boolean hasRecords = reader.pollRecords(POLL_TIMEOUT, listener, client::getClusterTimeMicros);
+    boolean hasRecords = reader.pollRecords(POLL_TIMEOUT, listener, recordClock);
     while (hasRecords && batch.getByteCount() < RowBatch.BLOCK_BYTES && canPoll(deadlineNanos)) {
-      hasRecords = reader.pollRecords(Duration.ZERO, listener, client::getClusterTimeMicros);
+      hasRecords = reader.pollRecords(Duration.ZERO, listener, recordClock);
     }
     orderBatch();
     if (first != null && !batch.isEmpty()) {
@@ -296,8 +305,7 @@ public final class KafkaIngester implements AutoCloseable {
     Checkpoint checkpoint = captureCheckpoint();
     do {
       long nanos = batch.isEmpty() ? POLL_TIMEOUT.toNanos() : nextBatchNanos - System.nanoTime();
-      reader.pollRecords(
-          Duration.ofNanos(Math.max(0, nanos)), listener, client::getClusterTimeMicros);
+      reader.pollRecords(Duration.ofNanos(Math.max(0, nanos)), listener, recordClock);
     } while (!batch.isEmpty() && batch.getByteCount() < MAX_BATCH_BYTES && canPoll(nextBatchNanos));
     if (batch.isEmpty()) {
       return true;

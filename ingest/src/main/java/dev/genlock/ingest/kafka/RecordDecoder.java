@@ -52,10 +52,15 @@ final class RecordDecoder {
   private final List<String> keyFields;
   private final List<String> timestampFields = new ArrayList<>();
   private final RecordParser parser;
+  private final RecordClock clock;
   private final @Nullable SingleKeyParser singleKeyParser;
 
   RecordDecoder(
-      SourceGeneration source, IngestSettings settings, @Nullable SchemaRegistryClient registry) {
+      SourceGeneration source,
+      IngestSettings settings,
+      @Nullable SchemaRegistryClient registry,
+      RecordClock clock) {
+    this.clock = clock;
     this.source = source;
     this.settings = settings;
     Set<String> knownFields = new HashSet<>();
@@ -159,15 +164,17 @@ final class RecordDecoder {
     DecodedRow.Kind kind = record.value() == null ? DecodedRow.Kind.DELETE : DecodedRow.Kind.ROW;
     if (fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null) {
       kind = DecodedRow.Kind.ROW_WITH_CREATED_TIME;
+      clusterMicros = clock.awaitClusterMicros(statedMicros);
       if (!cursor.tryAcceptTime(
           record.offset(), statedMicros, computeMaxTimeMicros(clusterMicros))) {
         statedMicros = Long.MAX_VALUE;
       }
     }
+    long eventMicros = RowHeader.getEventTimeMicros(row, 0);
     checkTime(
         "field " + source.definition().timestampField(),
-        RowHeader.getEventTimeMicros(row, 0),
-        clusterMicros);
+        eventMicros,
+        clock.awaitClusterMicros(eventMicros));
     checkTime("created time", statedMicros, clusterMicros);
     return new DecodedRow(kind, ByteBuffer.wrap(key), row, cursor.getOffsetMicros(record.offset()));
   }

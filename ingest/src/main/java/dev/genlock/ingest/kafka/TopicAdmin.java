@@ -35,15 +35,17 @@ final class TopicAdmin implements AutoCloseable {
   /**
    * {@code endOffset} is the high watermark, so records behind an open transaction count as lag.
    */
-  record LogRange(long startOffset, long endOffset) {}
+  record LogRange(long startOffset, long endOffset, int leaderEpoch) {}
 
   private final String topicName;
   private final Admin admin;
   private boolean configurationReadable = true;
 
-  TopicAdmin(IngestSettings settings) {
+  TopicAdmin(IngestSettings settings, Map<String, String> overrides) {
     topicName = settings.topic();
-    admin = Admin.create(new HashMap<String, Object>(settings.kafkaProperties()));
+    Map<String, Object> properties = new HashMap<>(settings.kafkaProperties());
+    properties.putAll(overrides);
+    admin = Admin.create(properties);
   }
 
   @Override
@@ -114,7 +116,12 @@ final class TopicAdmin implements AutoCloseable {
             (partition, end) -> {
               long endOffset = end.offset();
               long startOffset = Objects.requireNonNull(startOffsets.get(partition)).offset();
-              ranges.put(partition, new LogRange(Math.min(startOffset, endOffset), endOffset));
+              ranges.put(
+                  partition,
+                  new LogRange(
+                      Math.min(startOffset, endOffset),
+                      endOffset,
+                      end.leaderEpoch().orElse(PartitionCursor.UNKNOWN_EPOCH)));
             });
     return ranges;
   }

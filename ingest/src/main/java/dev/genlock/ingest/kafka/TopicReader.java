@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -30,8 +29,12 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,11 +85,14 @@ final class TopicReader implements AutoCloseable {
 
   private final IngestSettings settings;
   private final SourceGeneration source;
-  private final TopicAdmin admin;
+  private final LeaderVerifier leaderVerifier;
   private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
   private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
   private final Set<TopicPartition> unpositionedPartitions = new HashSet<>();
   private final Map<TopicPartition, Long> outOfRangeOffsets = new HashMap<>();
+  private Map<String, String> propertyOverrides = Map.of();
+  private Set<Node> silentReplicas = Set.of();
+  private TopicAdmin admin;
   private KafkaConsumer<byte[], byte[]> consumer;
   private Map<String, Long> resumePositions = Map.of();
   private Map<String, List<CreatedTimeBase>> resumeBases = Map.of();
@@ -102,9 +108,10 @@ final class TopicReader implements AutoCloseable {
   TopicReader(IngestSettings settings, SourceGeneration source) {
     this.source = source;
     this.settings = settings;
+    leaderVerifier = new LeaderVerifier(settings);
     consumer = createConsumer();
     try {
-      admin = new TopicAdmin(settings);
+      admin = new TopicAdmin(settings, propertyOverrides);
     } catch (KafkaException error) {
       closeConsumer();
       throw error;
@@ -134,8 +141,9 @@ final class TopicReader implements AutoCloseable {
    * @return the end offset of each partition, by name
    */
   Map<String, Long> refreshPartitions(Listener listener, long clusterMicros) {
-    TopicDescription topic = admin.describeTopic();
+    TopicDescription topic = describeTopic();
     Map<TopicPartition, LogRange> ranges = admin.fetchLogRanges(topic);
+    verifyLeaders(topic, ranges);
     deleteRetention = admin.fetchDeleteRetention();
     String prefix = topic.name() + "/" + topic.topicId() + "/";
     Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
@@ -196,13 +204,54 @@ final class TopicReader implements AutoCloseable {
     return endOffsets;
   }
 
+  /** Returns the replicas that may lead a partition beyond the end offsets of the last refresh. */
+  Set<Node> getSilentReplicas() {
+    return silentReplicas;
+  }
+
+  private TopicDescription describeTopic() {
+    try {
+      return admin.describeTopic();
+    } catch (TimeoutException error) {
+      if (!propertyOverrides.isEmpty()) {
+        // The brokers may have other addresses by now, which only the configured servers know.
+        recreateClients(Map.of());
+      }
+      throw error;
+    }
+  }
+
+  private void verifyLeaders(TopicDescription topic, Map<TopicPartition, LogRange> ranges) {
+    LeaderVerifier.Result result = leaderVerifier.verifyLeaders(topic, ranges);
+    silentReplicas = result.silentReplicas();
+    if (!result.currentBrokers().isEmpty()) {
+      String servers =
+          result.currentBrokers().stream()
+              .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+              .collect(Collectors.joining(","));
+      recreateClients(Map.of("bootstrap.servers", servers));
+      throw new FencedLeaderEpochException("a deposed leader answered; connecting to " + servers);
+    }
+  }
+
+  /** Discards the clients' metadata. The next refresh positions the new consumer. */
+  private void recreateClients(Map<String, String> overrides) {
+    propertyOverrides = overrides;
+    positionsValid = false;
+    unpositionedPartitions.addAll(cursors.keySet());
+    closeConsumer();
+    consumer = createConsumer();
+    admin.close();
+    admin = new TopicAdmin(settings, overrides);
+  }
+
   /** Returns false if {@link #refreshPartitions} must succeed before the next poll. */
   boolean hasValidPositions() {
     return positionsValid;
   }
 
   /** Returns whether the poll had records. */
-  boolean pollRecords(Duration timeout, Listener listener, LongSupplier clusterClock) {
+  boolean pollRecords(Duration timeout, Listener listener, RecordClock clock) {
     ConsumerRecords<byte[], byte[]> records;
     try {
       records = consumer.poll(timeout);
@@ -214,11 +263,11 @@ final class TopicReader implements AutoCloseable {
       positionsValid = false;
       return false;
     }
-    // A time from before the poll would make records look future-dated after a pause.
-    long clusterMicros = clusterClock.getAsLong();
     for (TopicPartition partition : records.partitions()) {
       PartitionCursor cursor = getCursor(partition);
       for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+        long clusterMicros =
+            clock.awaitClusterMicros(TimeUnit.MILLISECONDS.toMicros(record.timestamp()));
         int leaderEpoch = record.leaderEpoch().orElse(PartitionCursor.UNKNOWN_EPOCH);
         if (record.offset() < cursor.getNextOffset()) {
           if (cursor.isReplacedRecord(leaderEpoch)) {
@@ -297,6 +346,7 @@ final class TopicReader implements AutoCloseable {
   public void close() {
     closeConsumer();
     admin.close();
+    leaderVerifier.close();
   }
 
   /** Positions a writer without a checkpoint, and reports the time from which it reads. */
@@ -466,10 +516,10 @@ final class TopicReader implements AutoCloseable {
   }
 
   private KafkaConsumer<byte[], byte[]> createConsumer() {
+    Map<String, Object> properties = settings.createConsumerProperties();
+    properties.putAll(propertyOverrides);
     return new KafkaConsumer<>(
-        settings.createConsumerProperties(),
-        new ByteArrayDeserializer(),
-        new ByteArrayDeserializer());
+        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
   private void closeConsumer() {

@@ -49,7 +49,7 @@ final class PartitionFixture {
           null,
           null,
           null);
-  private static final IngestSettings SETTINGS =
+  static final IngestSettings SETTINGS =
       new IngestSettings(
           new GenerationName("stats", 1),
           null,
@@ -155,7 +155,10 @@ final class PartitionFixture {
     deleteOrder = new DeleteOrderTracker(bases, forgetsRecords ? 0 : DeleteOrderTracker.MAX_BYTES);
     decoder =
         new RecordDecoder(
-            new SourceGeneration(5, 1, "", SOURCE, 1, List.of(), Map.of()), SETTINGS, null);
+            new SourceGeneration(5, 1, "", SOURCE, 1, List.of(), Map.of()),
+            SETTINGS,
+            null,
+            new RecordClock(() -> CLUSTER_MICROS, () -> CLUSTER_MICROS, () -> false));
     for (int offset = startOffset; offset < checkpointOffset && !forgetsRecords; offset++) {
       ConsumerRecord<byte[], byte[]> record = createRecord(offset);
       deleteOrder.observeSavedRow(decodeRow(record, cursor.getOffsetMicros(offset)));

@@ -13,12 +13,16 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -28,6 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordDecoderTest {
+  private static final long NOW_MICROS = 2_000_000_000_000_000L;
+
+  private LongSupplier clusterClock = () -> NOW_MICROS;
   private @Nullable String revision;
   private @Nullable KeyFormat keyFormat;
   private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
@@ -103,6 +110,41 @@ class RecordDecoderTest {
     createDecoder().requireRevision(record);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"time", "_created_time"})
+  void currentTimeWaitsForAClusterTimeThatMissedASuspension(String field) {
+    long staleMicros = NOW_MICROS - 600_000_000;
+    AtomicLong clusterMicros = new AtomicLong(staleMicros);
+    clusterClock = () -> clusterMicros.getAndSet(NOW_MICROS);
+    Map<String, Object> row =
+        new HashMap<>(Map.of("id", "a", "time", "2027-01-01T00:00:00Z", "orders", 1));
+    row.put(field, Timestamps.format(NOW_MICROS));
+    ConsumerRecord<byte[], byte[]> record = createRecord("a", row);
+    RecordDecoder decoder = createDecoder();
+
+    DecodedRow decoded =
+        decoder.decodeRow(
+            record,
+            decoder.parseRecord(record),
+            new PartitionCursor("p", 0, List.of()),
+            0,
+            staleMicros);
+
+    assertThat(List.of(decoded.getEventMicros(), decoded.getCreatedMicros())).contains(NOW_MICROS);
+  }
+
+  @Test
+  void deleteNeedsTheKeyFormatIfNoRowHasItsKeyAsTheRecordKey() {
+    RecordDecoder decoder = createDecoder();
+    decoder.parseRecord(createRecord("Struct{id=a}", Map.of("id", "a")));
+    assertThatThrownBy(() -> decoder.parseRecord(createRecord("Struct{id=a}", null)))
+        .isInstanceOf(AmbiguousRecordException.class)
+        .hasMessageContaining("--key-format");
+
+    decoder.parseRecord(createRecord("b", Map.of("id", "b")));
+    assertThat(decoder.parseRecord(createRecord("b", null))).containsEntry("id", "b");
+  }
+
   private RecordDecoder createDecoder() {
     SourceDefinition definition =
         new SourceDefinition(
@@ -130,7 +172,10 @@ class RecordDecoderTest {
             keyFormat,
             missingRevisionPolicy);
     return new RecordDecoder(
-        new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()), settings, null);
+        new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()),
+        settings,
+        null,
+        new RecordClock(clusterClock, () -> NOW_MICROS, () -> false));
   }
 
   private static ConsumerRecord<byte[], byte[]> createRecord(

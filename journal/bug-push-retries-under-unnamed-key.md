@@ -1,6 +1,6 @@
 # `push` repeated an overloaded write without its idempotency key
 
-**Found by** a review of the command. It was shown only against a mock of the gateway.
+**Found by** a review of the command, and by an independent tester.
 
 **Symptom.** After any `OVERLOADED` reply the command sent its rows again under another random key, so a full ledger still refused it. By the code, a correction can get that reply after its rows are saved, and its repeat was then a new correction that replaces rows written in between.
 

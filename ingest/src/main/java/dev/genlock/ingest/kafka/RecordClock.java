@@ -1,0 +1,33 @@
+package dev.genlock.ingest.kafka;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the cluster time by which a record's time is judged. After a suspension of the machine that
+ * is only a lower bound, so a time is too far ahead only if the wall clock agrees.
+ */
+record RecordClock(LongSupplier clusterClock, LongSupplier wallClock, BooleanSupplier isStopping) {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordClock.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Waits while only cluster time would reject {@code timeMicros}. All times are microseconds. */
+  long awaitClusterMicros(long timeMicros) {
+    while (true) {
+      long clusterMicros = clusterClock.getAsLong();
+      if (timeMicros <= RecordDecoder.computeMaxTimeMicros(clusterMicros)
+          || timeMicros > RecordDecoder.computeMaxTimeMicros(wallClock.getAsLong())) {
+        return clusterMicros;
+      } else if (isStopping.getAsBoolean()) {
+        throw new CancellationException("the node stopped while a record waited for cluster time");
+      }
+      LOG.warn("A record waits for cluster time, which is behind this machine's wall clock");
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+    }
+  }
+}

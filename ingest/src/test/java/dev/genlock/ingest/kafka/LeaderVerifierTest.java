@@ -1,0 +1,119 @@
+package dev.genlock.ingest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.ingest.kafka.TopicAdmin.LogRange;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeaderVerifierTest {
+  private static final Uuid TOPIC_ID = new Uuid(1, 2);
+  private static final int CURRENT_EPOCH = 4;
+
+  @ParameterizedTest
+  @ValueSource(ints = {CURRENT_EPOCH - 1, CURRENT_EPOCH, CURRENT_EPOCH + 1})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void replicaWithALaterEpochExposesADeposedLeader(int sampleEpoch) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        LeaderVerifier verifier = new LeaderVerifier(PartitionFixture.SETTINGS)) {
+      Node replica = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      Node offlineReplica = new Node(2, "", -1);
+      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> serveRequests(server, replica)));
+      List<Node> replicas = List.of(replica, offlineReplica);
+      TopicDescription topic =
+          new TopicDescription(
+              "stats",
+              false,
+              List.of(new TopicPartitionInfo(0, offlineReplica, replicas, replicas)),
+              null,
+              TOPIC_ID);
+      Map<TopicPartition, LogRange> ranges =
+          Map.of(new TopicPartition("stats", 0), new LogRange(0, 10, sampleEpoch));
+
+      LeaderVerifier.Result result;
+      do {
+        result = verifier.verifyLeaders(topic, ranges);
+      } while (result.silentReplicas().contains(replica));
+
+      assertThat(result.silentReplicas()).containsExactly(offlineReplica);
+      assertThat(result.currentBrokers())
+          .isEqualTo(sampleEpoch < CURRENT_EPOCH ? List.of(replica) : List.of());
+    }
+  }
+
+  /** Throws when the connection is closed. */
+  private static Void serveRequests(ServerSocket server, Node broker) throws IOException {
+    try (Socket socket = server.accept()) {
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      while (true) {
+        RequestHeader request =
+            RequestHeader.parse(ByteBuffer.wrap(input.readNBytes(input.readInt())));
+        ResponseHeader header = request.toResponseHeader();
+        ByteBuffer reply =
+            RequestUtils.serialize(
+                header.data(),
+                header.headerVersion(),
+                createReply(request.apiKey(), broker),
+                request.apiVersion());
+        socket
+            .getOutputStream()
+            .write(
+                ByteBuffer.allocate(Integer.BYTES + reply.remaining())
+                    .putInt(reply.remaining())
+                    .put(reply)
+                    .array());
+      }
+    }
+  }
+
+  private static ApiMessage createReply(ApiKeys apiKey, Node broker) {
+    if (apiKey == ApiKeys.API_VERSIONS) {
+      ApiVersionsResponseData versions = new ApiVersionsResponseData();
+      versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.METADATA));
+      return versions;
+    }
+    MetadataResponseData metadata = new MetadataResponseData();
+    metadata
+        .brokers()
+        .add(
+            new MetadataResponseData.MetadataResponseBroker()
+                .setNodeId(broker.id())
+                .setHost(broker.host())
+                .setPort(broker.port()));
+    metadata
+        .topics()
+        .add(
+            new MetadataResponseData.MetadataResponseTopic()
+                .setName("stats")
+                .setTopicId(TOPIC_ID)
+                .setPartitions(
+                    List.of(
+                        new MetadataResponseData.MetadataResponsePartition()
+                            .setLeaderId(broker.id())
+                            .setLeaderEpoch(CURRENT_EPOCH))));
+    return metadata;
+  }
+}
