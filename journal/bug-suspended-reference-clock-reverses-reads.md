@@ -6,7 +6,7 @@
 
 **Cause.** The reference clock stood still, so the running nodes' lower bounds were too high, and they applied scheduled entries early. A node that had been suspended too, or had started later, had right bounds and still served the stored rows. The fix of [suspended-machine-keeps-lease](bug-suspended-machine-keeps-lease.md) covered the suspension of a reader, but not of the reference.
 
-**Fix.** The reference's id includes the suspended time, so it is a new clock after a suspension, as after a restart. Also, a sample below the lower bound replaces it, which ends the error at the next query if the suspension was not noticed. Half of the simulator's pauses now stop the monotonic clock.
+**Fix.** The reference's id includes the suspended time, so it is a new clock after a suspension, as after a restart. Also, a sample below the lower bound replaces it, which ends the error at the next query if the suspension was not noticed. Half of the simulator's pauses now stop the monotonic clock, except on the host with the wrong wall clock: in seed 100001749 that clock stepped back during a suspension, so that neither clock showed it, and the node served an old row. The guarantees exclude that case.
 
 **Test.** `ReferenceSuspensionTest` had 164 outdated reads before the fix. `ReferenceIntervalTest.sampleReplacesTheLowerBoundThatItContradicts`.
 

@@ -16,6 +16,7 @@ import dev.genlock.simulator.machine.WriteFault;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -47,6 +48,11 @@ final class FaultInjector {
   private final double followUpProbability;
   private final Future<?> setup;
   private long endNanos;
+
+  /**
+   * Their wall clocks stay right, because the promises assume that one clock shows a suspension.
+   */
+  private final Set<SimulatedHost> suspendedHosts = new HashSet<>();
 
   private @Nullable SimulatedHost wrongClockHost;
   private @Nullable Damage damage;
@@ -139,12 +145,7 @@ final class FaultInjector {
       case LINK_CUT -> cutLinks(List.of(host), List.of(pickElement(listHosts())), durationNanos);
       case LOSSY_NETWORK -> degradeNetwork(durationNanos);
       case CONNECTION_RESET -> cluster.network.resetConnections(random.nextDouble());
-      case PROCESS_PAUSE ->
-          disturbProcess(
-              host,
-              durationNanos % 2 == 0
-                  ? process -> process.pause(durationNanos)
-                  : process -> process.suspend(durationNanos));
+      case PROCESS_PAUSE -> pauseProcess(host, durationNanos);
       case LOOP_PAUSE ->
           disturbProcess(
               store.getHost(), process -> pickElement(process.getLoops()).pause(durationNanos));
@@ -405,8 +406,20 @@ final class FaultInjector {
         () -> loop.setSuspension(null));
   }
 
+  private void pauseProcess(SimulatedHost host, long durationNanos) {
+    if (durationNanos % 2 == 0 || host.equals(wrongClockHost)) {
+      disturbProcess(host, process -> process.pause(durationNanos));
+    } else {
+      suspendedHosts.add(host);
+      disturbProcess(host, process -> process.suspend(durationNanos));
+    }
+  }
+
   private void stepWallClock(SimulatedHost candidate, long durationNanos) {
     SimulatedHost host = Objects.requireNonNullElse(wrongClockHost, candidate);
+    if (suspendedHosts.contains(host)) {
+      return;
+    }
     wrongClockHost = host;
     long stepMicros = (random.nextBoolean() ? 1 : -1) * (50_000L << random.nextInt(17));
     scheduler.trace(host.getName(), () -> "has a wall clock that is off by " + stepMicros + " us");
