@@ -308,6 +308,7 @@ public final class RegistryNode implements LogListener {
               && request.capabilities().clusterVersions().contains(getImage().clusterVersion());
       // A store node without a timeline reads the history before it registers.
       case NodeMessage.AdminCall _ -> !clock.isKnown();
+      case NodeMessage.WitnessRequest _ -> !isNamedLeader();
       default -> false;
     };
   }
@@ -403,13 +404,17 @@ public final class RegistryNode implements LogListener {
   }
 
   private void handleMessage(NodeConnection connection, NodeMessage message) {
-    if (readsStoreClocks() && isClockSource(message)) {
+    if ((isSoleLeader() || clock.needsTieBreakers())
+        && getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        && isClockSource(message)) {
       connection.send(new RegistryMessage.WallTimeQuery(loop.getNanoTime()));
     }
     switch (message) {
-      case NodeMessage.WallTimeReply reply ->
+      case NodeMessage.WallTimeReply reply when settings.registryAddresses().size() == 1 ->
           clock.recordReading(
               reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
+      case NodeMessage.WallTimeReply reply ->
+          clock.recordTieBreaker(reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros());
       case NodeMessage.WitnessRequest request -> {
         RegistryMessage.WitnessGrant grant =
             hasConfiguredVoters() ? witness.tryGrant(request, getImage()) : null;

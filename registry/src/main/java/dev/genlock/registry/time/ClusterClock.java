@@ -7,15 +7,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Derives cluster time from the wall clocks of the registry nodes, and advances it on the local
  * monotonic clock. A sole registry node also reads the store nodes' wall clocks.
  *
  * <p>With three or more readings it follows their median, which one wrong clock cannot move out of
- * the range of the right ones. With two it follows the one near its present value, and otherwise
- * stays between them. With one of several it runs free. It steps forwards, and corrects backwards
- * by running at half speed, so it never decreases.
+ * the range of the right ones. With two it follows the one near its present value. While both are,
+ * the store nodes' clocks choose between them, which exposes one that drifts. Otherwise it stays
+ * between them. With one of several it runs free. It steps forwards, and corrects backwards by
+ * running at half speed, so it never decreases.
  */
 public final class ClusterClock {
   /** The value of a time that is not known yet. */
@@ -35,6 +37,7 @@ public final class ClusterClock {
   private final BooleanSupplier isOnlyClock;
   private final long startNanos;
   private final Map<String, Reading> readings = new LinkedHashMap<>();
+  private final Map<String, Reading> tieBreakers = new LinkedHashMap<>();
   private long offsetMicros = UNKNOWN;
   private long minimumTimeMicros = UNKNOWN;
   private long adjustedMicros;
@@ -74,9 +77,28 @@ public final class ClusterClock {
   /** Records the answer to a request that was sent at {@code sentNanos}. */
   public void recordReading(
       String peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
+    putReading(readings, peer, sentNanos, wallTimeMicros, clusterTimeMicros);
+  }
+
+  /** Returns whether this clock has the reading of exactly one other. */
+  public boolean needsTieBreakers() {
+    return isKnown() && readings.size() == 1;
+  }
+
+  /** Like {@link #recordReading}, for a clock that may share a machine with a registry node. */
+  public void recordTieBreaker(String nodeId, long sentNanos, long wallTimeMicros) {
+    putReading(tieBreakers, nodeId, sentNanos, wallTimeMicros, UNKNOWN);
+  }
+
+  private void putReading(
+      Map<String, Reading> target,
+      String peer,
+      long sentNanos,
+      long wallTimeMicros,
+      long clusterTimeMicros) {
     long nowMicros = getMonotonicMicros();
     long roundTripMicros = (loop.getNanoTime() - sentNanos) / 1000;
-    Reading previous = readings.get(peer);
+    Reading previous = target.get(peer);
     // The error of a reading is half its round trip, and grows by the relative drift of 2%.
     boolean lessPrecise =
         previous != null
@@ -87,7 +109,7 @@ public final class ClusterClock {
     long midpointMicros = nowMicros - roundTripMicros / 2;
     long clusterOffset =
         clusterTimeMicros == UNKNOWN ? UNKNOWN : clusterTimeMicros - midpointMicros;
-    readings.put(
+    target.put(
         peer,
         new Reading(wallTimeMicros - midpointMicros, clusterOffset, roundTripMicros, nowMicros));
   }
@@ -95,7 +117,9 @@ public final class ClusterClock {
   /** Moves the clock towards the recent readings. */
   public void adjust() {
     long nowMicros = getMonotonicMicros();
-    readings.values().removeIf(r -> nowMicros - r.takenMicros > READING_LIFETIME_MICROS);
+    for (Map<String, Reading> group : List.of(readings, tieBreakers)) {
+      group.values().removeIf(r -> nowMicros - r.takenMicros > READING_LIFETIME_MICROS);
+    }
     List<Long> offsets = new ArrayList<>();
     offsets.add(loop.getWallTimeMicros() - nowMicros);
     readings.values().forEach(reading -> offsets.add(reading.wallOffset));
@@ -134,7 +158,21 @@ public final class ClusterClock {
     if (lowerAgrees != upperAgrees) {
       return lowerAgrees ? lower : upper;
     }
-    return Math.clamp(offsetMicros, lower, upper);
+    return Math.clamp(lowerAgrees ? breakTie(offsets) : offsetMicros, lower, upper);
+  }
+
+  /**
+   * Returns the median of {@code offsets} and the tie-breakers that is nearest the present offset.
+   */
+  private long breakTie(List<Long> offsets) {
+    List<Long> all =
+        Stream.concat(offsets.stream(), tieBreakers.values().stream().map(Reading::wallOffset))
+            .sorted()
+            .toList();
+    return Math.clamp(
+        offsetMicros,
+        all.get((all.size() - 1) / 2).longValue(),
+        all.get(all.size() / 2).longValue());
   }
 
   private long getMonotonicMicros() {

@@ -106,6 +106,29 @@ class ClusterClockTest {
   }
 
   @Test
+  void storeNodesExposeTheDriftOfOneOfTwoClocks() {
+    exchange(0L);
+
+    for (long driftMicros = 2500; driftMicros <= 1_000_000; driftMicros += 2500) {
+      clock.recordTieBreaker("store", loop.getNanoTime(), loop.getTrueTimeMicros() + driftMicros);
+      exchange(driftMicros);
+    }
+
+    assertThat(getErrorMicros()).isEqualTo(1_000_000);
+  }
+
+  @Test
+  void storeNodesOnTheSameMachineDoNotConfirmAStep() {
+    exchange(0L);
+    loop.setWallErrorMicros(HOUR_MICROS);
+
+    clock.recordTieBreaker("store", loop.getNanoTime(), loop.getWallTimeMicros());
+    exchange(0L);
+
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
   void ignoresAnAnswerThatWasDelayed() {
     loop.setWallErrorMicros(-HOUR_MICROS);
     exchange(0L, 0L);
