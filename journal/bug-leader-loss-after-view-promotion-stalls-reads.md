@@ -9,3 +9,5 @@
 **Why it is open.** Neither option was built. A client that fell back to the earlier route would return the old generation after the new one. A registry that waited for every store node before its reply would only move the window before the reply.
 
 **Test.** `RevocationTest.readOfAMovedRouteContinuesAtNodesThatLackItsEpoch`, expected to fail.
+
+**A third option, not built.** A follower could send its applied changes with a witness grant. But a store node's image advances only together with a lease on it, and it asks witnesses only after 375 ms, so reads would still wait.

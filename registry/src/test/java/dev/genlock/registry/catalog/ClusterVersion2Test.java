@@ -10,7 +10,10 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import dev.genlock.registry.catalog.machine.Command;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +57,54 @@ class ClusterVersion2Test extends DataVersionFixture {
     long epoch = host.getImage().epoch();
 
     assertThat(call(new AdminRequest.RecoverShard(1)).epoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  void reshardsAndReservationsAreNotLogged() {
+    call(new AdminRequest.ReshardKeyspace(1, 64), AdminOptions.DEFAULT.withIdempotencyKey("key"));
+    call(new AdminRequest.BeginLoad("stats", 1, 1000, 100_000));
+
+    assertThat(host.log)
+        .map(bytes -> Command.decode(bytes).operation())
+        .doesNotHaveAnyElementsOfTypes(Command.RecordReshard.class, Command.ReserveMemory.class);
+  }
+
+  @Test
+  void historyHasSubjectKindsOnlyAfterTheUpgrade() {
+    assertThat(host.catalog.getStateMachine().getAllHistory())
+        .allMatch(entry -> entry.subjectKinds() == null);
+
+    call(new AdminRequest.UpgradeCluster());
+    apply(formatView("prep", 1, "never"));
+
+    assertThat(host.catalog.getStateMachine().getAllHistory().getLast().subjectKinds())
+        .containsExactly("view");
+  }
+
+  @Test
+  void writerGetsTheMarkersOfOthersOnlyBeforeTheUpgrade() {
+    var markers = List.of(new CreatedTimeBase("p", 1, -CreatedTimeBase.REJECTION_MARKER_NUMBER));
+    long token = call(new AdminRequest.OpenWriter("stats", 1, "first")).token();
+    call(
+        new AdminRequest.CheckpointWriter(
+            "stats",
+            1,
+            "first",
+            token,
+            Map.of("p", 1L),
+            null,
+            List.of(),
+            0,
+            null,
+            markers,
+            null,
+            null));
+    var open = new AdminRequest.OpenWriter("stats", 1, "second");
+    assertThat(call(open).createdTimeBases()).isEqualTo(markers);
+
+    call(new AdminRequest.UpgradeCluster());
+
+    assertThat(call(open).createdTimeBases()).isNull();
   }
 
   @Test
