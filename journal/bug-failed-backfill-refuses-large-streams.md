@@ -1,4 +1,4 @@
-# The cleanup of a failed backfill refuses new keys of large sources (open)
+# The cleanup of a failed backfill refuses new keys of large sources
 
 **Found by** the developers, as a limit of the fix for [failed-backfill-refuses-streams](bug-failed-backfill-refuses-streams.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The compaction that frees the column holds a second copy of a table until it ends, so the node does exceed its limit.
 
-**Fix.** None. Admitting large sources against memory that is not free yet would leave the excess without a bound, and could end the node instead of refusing a write. A fix needs a compaction that frees each block as it drains. Today it moves records in the order of the index, so no block is empty before the end. That was not attempted.
+**Fix.** `MemoryGuard` does not count the second copy of the running compaction, for streams, loads or backfills. The bound on the peak is unchanged: one table is compacted at a time, and that could always begin on a full node.
 
-**Test.** `MemoryGuardTest.largeSourceGetsNewKeysDuringACompaction` is expected to fail.
+**Rejected.** Discounting all reclaimable memory for large sources leaves the excess without a bound.
+
+**Test.** `MemoryGuardTest.largeSourceGetsNewKeysDuringACompaction`.
+
+**Not changed.** If the backfill's entries in flight alone take a node from 90% to 97% of its memory, it is full until the column is removed.

@@ -9,6 +9,7 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.Table;
+import dev.genlock.store.table.TableFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -35,7 +36,7 @@ public final class MemoryGuard {
   private final long limitBytes;
 
   /** {@code getSourceBytes} gives the size of a source generation in all replicas of the node. */
-  public MemoryGuard(
+  MemoryGuard(
       String nodeId,
       LongSupplier usedBytes,
       LongSupplier reclaimableBytes,
@@ -46,6 +47,27 @@ public final class MemoryGuard {
     this.usedBytes = usedBytes;
     this.reclaimableBytes = reclaimableBytes;
     this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Guards {@code tables} as if no compaction were running. Its second copy is at most one table,
+   * and can begin on a full node anyway.
+   */
+  public static MemoryGuard create(
+      String nodeId,
+      TableFactory tables,
+      LongSupplier backfillingBytes,
+      IntToLongFunction getSourceBytes,
+      long limitBytes) {
+    return new MemoryGuard(
+        nodeId,
+        () -> tables.getUsedBytes() - tables.getDuplicateBytes(),
+        () ->
+            tables.estimateReclaimableBytes()
+                - tables.getDuplicateBytes()
+                + backfillingBytes.getAsLong(),
+        getSourceBytes,
+        limitBytes);
   }
 
   boolean allowsBackgroundWork() {

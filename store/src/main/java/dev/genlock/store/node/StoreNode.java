@@ -155,10 +155,10 @@ public final class StoreNode {
             host.workers,
             settings.batchLimits(),
             congestion.entryBudget,
-            new MemoryGuard(
+            MemoryGuard.create(
                 settings.nodeId(),
-                host.tables::getUsedBytes,
-                () -> host.tables.estimateReclaimableBytes() + replicas.getBackfillingTableBytes(),
+                host.tables,
+                replicas::getBackfillingTableBytes,
                 replicas::getSourceBytes,
                 settings.memoryLimitBytes()));
     resharding =

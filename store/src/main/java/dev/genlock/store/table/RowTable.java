@@ -41,6 +41,7 @@ public final class RowTable implements SourceTable {
   private @Nullable RecordHeap drainingHeap;
 
   private int compactionPosition;
+  private long duplicateBytes;
   private boolean compactionScheduled;
   private boolean hasRemovedDuringCompaction;
   private boolean isCompactionRequested;
@@ -300,10 +301,17 @@ public final class RowTable implements SourceTable {
             : drainingHeap.getBlockBytes() - drainingHeap.getLiveBytes());
   }
 
+  /** Returns the memory that a running compaction has taken for the records that it moved. */
+  long getDuplicateBytes() {
+    return duplicateBytes;
+  }
+
   private void moveRecord(long slot) {
     long source = SlotIndex.getRecord(slot);
     int size = Records.getSize(Records.readHeader(source));
+    long blockBytes = heap.getBlockBytes();
     long target = heap.allocateRecord(size);
+    duplicateBytes += heap.getBlockBytes() - blockBytes;
     MemorySegment.copy(MEMORY, source, MEMORY, target, size);
     index.moveRecord(slot, target);
   }
@@ -312,6 +320,7 @@ public final class RowTable implements SourceTable {
     if (drainingHeap != null) {
       drainingHeap.retireBlocks();
       drainingHeap = null;
+      duplicateBytes = 0;
     }
   }
 

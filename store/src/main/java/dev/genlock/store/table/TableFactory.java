@@ -28,6 +28,9 @@ public interface TableFactory {
   /** Returns the part of {@link #getUsedBytes} that the scheduled compactions will free. */
   long estimateReclaimableBytes();
 
+  /** Returns the part of the reclaimable bytes that is the second copy of a running compaction. */
+  long getDuplicateBytes();
+
   /** Protects one thread's reads. Calls do not nest. */
   interface Reader {
     /** Starts a batch of reads. Keep it short, because no memory is reused until it ends. */

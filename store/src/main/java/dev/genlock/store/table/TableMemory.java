@@ -106,6 +106,12 @@ public final class TableMemory implements TableFactory, AutoCloseable {
     return compactionQueue.stream().mapToLong(RowTable::estimateReclaimableBytes).sum();
   }
 
+  @Override
+  public long getDuplicateBytes() {
+    RowTable table = compactionQueue.peek();
+    return table == null ? 0 : table.getDuplicateBytes();
+  }
+
   /** Drops and frees every table. Memory that a reader pins for over a second is leaked instead. */
   @Override
   public void close() {

@@ -17,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
   private static final long STORED_KEY = 1;
@@ -85,24 +84,37 @@ class MemoryGuardTest {
 
   /** The table fills 85% of the memory, as it may once a failed backfill's column is removed. */
   @Test
-  @ExpectedToFail("failed-backfill-refuses-large-streams")
   void largeSourceGetsNewKeysDuringACompaction() {
     RowTable table = shard.memory.createTable(1);
     long limitBytes = writeRowsAndMeasurePeak(table, 900) * 100 / 85;
-    sourcePercent = 85;
+    MemoryGuard guard =
+        MemoryGuard.create("test", shard.memory, () -> 0, _ -> table.getByteCount(), limitBytes);
+    MemoryGuard fullGuard =
+        MemoryGuard.create(
+            "test", shard.memory, () -> 0, _ -> table.getByteCount(), shard.memory.getUsedBytes());
 
     table.requestCompaction();
     for (int step = 0; step < 40; step++) {
       shard.memory.reclaim();
-      reclaimablePercent = 100 * shard.memory.estimateReclaimableBytes() / limitBytes;
-      long usedPercent = 100 * shard.memory.getUsedBytes() / limitBytes;
-      assertThat(isAccepted(usedPercent, WriteKind.PUSH, NEW_KEY, false))
-          .as("at %d%%", usedPercent)
-          .isTrue();
+      assertThat(isAccepted(guard, WriteKind.PUSH, NEW_KEY, false)).isTrue();
+      assertThat(isAccepted(guard, WriteKind.LOAD, NEW_KEY, false)).isTrue();
+      assertThat(isAccepted(fullGuard, WriteKind.PUSH, NEW_KEY, false)).isFalse();
     }
+    assertThat(shard.memory.getUsedBytes()).isGreaterThan(limitBytes);
+    table.drop();
+    assertThat(shard.memory.getDuplicateBytes()).isZero();
   }
 
   private boolean isAccepted(long usedPercent, WriteKind kind, long key, boolean isDelete) {
+    return isAccepted(
+        new MemoryGuard(
+            "test", () -> usedPercent, () -> reclaimablePercent, _ -> sourcePercent, 100),
+        kind,
+        key,
+        isDelete);
+  }
+
+  private boolean isAccepted(MemoryGuard guard, WriteKind kind, long key, boolean isDelete) {
     RowBlockWriter block = new RowBlockWriter();
     new SourceRowEncoder(ShardFixture.SOURCE)
         .appendTo(
@@ -111,11 +123,10 @@ class MemoryGuardTest {
             Map.of("id", key, "event_time", Instant.EPOCH, "x", 2.0, "_delete", isDelete),
             0);
     try {
-      new MemoryGuard("test", () -> usedPercent, () -> reclaimablePercent, _ -> sourcePercent, 100)
-          .checkWrite(
-              shard.state,
-              new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()),
-              _ -> hasOpenCorrection);
+      guard.checkWrite(
+          shard.state,
+          new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()),
+          _ -> hasOpenCorrection);
       return true;
     } catch (GenlockException e) {
       assertThat(e.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);
