@@ -1,5 +1,6 @@
 """Writes that are split, repeated or sent from a forked process."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -151,6 +152,27 @@ def test_repeat_with_the_key_of_the_error_keeps_later_writes(
             client.write_rows("parcels@1", rows, overwrite=True, idempotency_key=key)
 
     assert read_values(*keys) == [2, 1 if is_recorded else -1]
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_repeat_over_http_keeps_a_later_write(client, read_values, overwrite):
+    keys = [930 + overwrite]
+    key = f"shared {overwrite}"
+    row = {"parcel_id": keys[0], "event_time": TIME.isoformat(), "x": 1, "flags": None}
+    columns = {name: [value] for name, value in row.items()}
+    client.write_rows("parcels@1", columns, overwrite=overwrite, idempotency_key=key)
+    client.write_rows("parcels@1", create_rows(keys, [2], TIME + timedelta(days=overwrite)))
+
+    asyncio.run(
+        client._client._connection.call_http(
+            "/v1/sources/parcels/generations/1/rows",
+            {"rows": [row], "overwrite": overwrite},
+            30,
+            idempotency_key=key,
+        )
+    )
+
+    assert read_values(*keys) == [2]
 
 
 def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeypatch):

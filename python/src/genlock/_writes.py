@@ -69,8 +69,7 @@ async def write_rows(
 
     async def send_part(part: pa.Table, first_index: int, dry_run: bool) -> Any:
         request = _create_request(template, part, dry_run)
-        part_hash = hashlib.sha256(f"{first_index}:{original_key!r}".encode()).hexdigest()
-        part_key = prefix + part_hash if key else None
+        part_key = prefix + _derive_part_key(original_key, first_index) if key else None
         try:
             reply = await connection.call(
                 method, request, timeout, is_change=not dry_run, idempotency_key=part_key
@@ -106,6 +105,13 @@ async def write_rows(
         reply = await send_part(part, first_index, dry_run=False)
         result.superseded_row_count += reply.superseded_row_count
     return result
+
+
+def _derive_part_key(key: str, first_index: int) -> str:
+    """The first part has ``key`` itself, as in other interfaces, unless no header can hold it."""
+    if first_index == 0 and key == key.strip() and re.fullmatch("[ -~]{1,128}", key):
+        return key
+    return hashlib.sha256(f"{first_index}:{key!r}".encode()).hexdigest()
 
 
 def _split_rows(table: pa.Table) -> Iterator[pa.Table]:
