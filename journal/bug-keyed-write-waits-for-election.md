@@ -15,3 +15,6 @@ survives reshards and backups. Sending the rows first, or a local time after a t
 **Test.** `RegistryOutageTest.sessionWritesContinueWithoutARegistryLeader`. `CreatedTimeTest.keyedWriteContinuesWithoutARegistryLeader` is expected to fail.
 
 **Cost.** While a registry node of 0.2.0 leads and a lookup takes over 200 ms, a replaced HTTP session is fenced only with the primary's next lease, as a Java session is.
+
+**Why the wait is necessary.** Let two gateways reach the stores but no registry leader. The first gets a write and dies before any row arrives, a producer writes the key, and the second gets the repeat. It sees what it would see
+of a first attempt, which must win, whereas the repeat must lose. Only a replicated record that precedes the rows tells them apart.

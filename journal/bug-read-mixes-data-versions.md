@@ -9,3 +9,5 @@
 **Fix.** None. A client could read again until all shards agree, but the replies and the read path would need each table's version, and reads across shards would fail for as long as one shard has no primary to switch it. Reads are promised to continue then. Serving both versions until the last switch avoids that, but is another design than [the rename](data-versions.md). Neither was built.
 
 **Test.** `VersionSwitchTest.oneReadHasRowsOfOneDataVersion` is expected to fail.
+
+**Promise.** None is broken. Release 0.2.0 states that a vector is not a snapshot, and that one can hold rows of both versions while `SWITCHING`. Each row is linearizable, and every shard switches once one has.

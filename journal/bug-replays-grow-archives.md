@@ -9,3 +9,5 @@
 **Fix.** None. An index would take table memory for every archived key, which archives exist to avoid. A fix needs an external sort of archive files that is safe beside checkpoints, purges and running scans. That was not attempted.
 
 **Test.** `DataVersionTest.replayOfAnArchivedRowDoesNotGrowTheArchive` in `store` is expected to fail.
+
+**Also rejected.** A bounded cache of row digests does not hold a replay that is larger than itself, and an unbounded one turns growth on disk into growth of table memory.

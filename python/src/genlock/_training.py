@@ -34,6 +34,7 @@ def build_training_set(
     sources: Mapping[str, _Path | Sequence[_Path] | pd.DataFrame],
     *,
     snapshots: Mapping[str, _Path | Sequence[_Path]] | None = None,
+    corrections: Mapping[str, _Path | Sequence[_Path]] | None = None,
     time_column: str = "event_time",
     created_time_columns: Mapping[str, str] | None = None,
     null_values: str | Sequence[str] = (),
@@ -51,6 +52,8 @@ def build_training_set(
             a directory, a glob, a list of these, or a DataFrame.
         snapshots: By source generation, the file, directory or glob of each replace load. A key
             such as ``restaurant_stats@1@2027-01-07T00:00:00Z`` also states the as-of time.
+        corrections: By source generation, the files of the rows that were written with
+            ``overwrite``. Each needs a created time.
         created_time_columns: By source, the column that says when each row was written. Default:
             ``_created_time``, if the history has it.
         null_values: The CSV cell or cells that mean null, besides an empty one.
@@ -86,6 +89,8 @@ def build_training_set(
             arguments += [f"--source={source}={pattern}" for pattern in _list_patterns(history)]
         for source, files in (snapshots or {}).items():
             arguments += [f"--snapshot={source}={pattern}" for pattern in _list_patterns(files)]
+        for source, files in (corrections or {}).items():
+            arguments += [f"--correction={source}={pattern}" for pattern in _list_patterns(files)]
         for source, column in (created_time_columns or {}).items():
             arguments.append(f"--created-time-column={source}={column}")
         null_texts = [null_values] if isinstance(null_values, str) else null_values

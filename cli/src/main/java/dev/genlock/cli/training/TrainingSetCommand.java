@@ -70,6 +70,13 @@ public final class TrainingSetCommand implements Callable<Integer> {
   private List<String> snapshots = new ArrayList<>();
 
   @Option(
+      names = "--correction",
+      arity = "1..*",
+      paramLabel = "SOURCE@N=FILE",
+      description = "The rows of 'push --overwrite', with their created times. May be repeated.")
+  private List<String> corrections = new ArrayList<>();
+
+  @Option(
       names = {"-o", "--output"},
       required = true,
       paramLabel = "FILE",
@@ -113,6 +120,9 @@ public final class TrainingSetCommand implements Callable<Integer> {
     Map<GenerationName, List<String>> patterns = parseAssignments("--source", sources);
     Map<GenerationName, List<TrainingSetRequest.Snapshot>> snapshotsBySource = parseSnapshots();
     snapshotsBySource.keySet().forEach(source -> patterns.putIfAbsent(source, List.of()));
+    Map<GenerationName, List<String>> correctionPatterns =
+        parseAssignments("--correction", corrections);
+    correctionPatterns.keySet().forEach(source -> patterns.putIfAbsent(source, List.of()));
     Map<GenerationName, List<String>> columns =
         parseAssignments("--created-time-column", createdTimeColumns);
     columns.forEach(
@@ -132,6 +142,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
               new TrainingSetRequest.History(
                   files,
                   snapshotsBySource.getOrDefault(source, List.of()),
+                  correctionPatterns.getOrDefault(source, List.of()),
                   names == null ? null : names.getFirst()));
         });
     return histories;

@@ -5,10 +5,13 @@ import dev.genlock.core.row.RowHeader;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +46,18 @@ final class AsOfIndex {
     static final Layer NONE = new Layer(Long.MIN_VALUE, Long.MIN_VALUE, 0);
   }
 
-  private record Row(byte[] bytes, Layer layer, long position) {}
+  private record Row(
+      byte[] bytes, Layer layer, long position, long orderMicros, int correctionNumber) {
+    Row(byte[] bytes, Layer layer, long position) {
+      this(bytes, layer, position, RowHeader.getEventTimeMicros(bytes, 0), 0);
+    }
+  }
 
   private static final Comparator<Row> ROW_ORDER =
       Comparator.<Row>comparingLong(row -> row.layer().visibleFromMicros())
           .thenComparingInt(row -> row.layer().precedence())
-          .thenComparingLong(row -> RowHeader.getEventTimeMicros(row.bytes(), 0))
+          .thenComparingLong(Row::orderMicros)
+          .thenComparingInt(Row::correctionNumber)
           .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row.bytes(), 0))
           .thenComparingLong(Row::position);
 
@@ -121,20 +130,53 @@ final class AsOfIndex {
     keyIds.keySet().forEach(key -> offerRow(key.bytes(), visibleFromMicros, layer, 0, row, length));
   }
 
-  /** Must be called once, after the last {@link #offerRow}. */
-  void finish() {
-    computeRunningMaxima(writtenRows);
-    computeRunningMaxima(snapshotRows);
-  }
-
-  private void computeRunningMaxima(AtomicReferenceArray<@Nullable Row> rows) {
+  /**
+   * Must be called once, after the last {@link #offerRow}.
+   *
+   * @param corrections in the order of their effect. The key and visibility time of each must be
+   *     among the lookups.
+   */
+  void finish(List<HistoryRow> corrections) {
+    Map<Integer, List<HistoryRow>> correctionsBySlot =
+        corrections.stream()
+            .collect(
+                Collectors.groupingBy(
+                    row ->
+                        findSlot(
+                            Objects.requireNonNull(keyIds.get(new Key(row.key()))),
+                            row.getVisibleFromMicros())));
+    int correctionCount = 0;
     for (int keyId = 0; keyId < keyIds.size(); keyId++) {
-      for (int slot = firstSlotByKeyId[keyId] + 1; slot < firstSlotByKeyId[keyId + 1]; slot++) {
-        Row previous = rows.get(slot - 1);
-        if (previous != null && isGreater(previous, rows.get(slot))) {
-          rows.setPlain(slot, previous);
+      for (int slot = firstSlotByKeyId[keyId]; slot < firstSlotByKeyId[keyId + 1]; slot++) {
+        if (slot > firstSlotByKeyId[keyId]) {
+          keepGreater(writtenRows, slot, writtenRows.get(slot - 1));
+          keepGreater(snapshotRows, slot, snapshotRows.get(slot - 1));
+        }
+        for (HistoryRow correction : correctionsBySlot.getOrDefault(slot, List.of())) {
+          applyCorrection(slot, correction, ++correctionCount);
         }
       }
+    }
+  }
+
+  /** As in a store, a correction ranks just above the row that it replaces. */
+  private void applyCorrection(int slot, HistoryRow correction, int number) {
+    Row served = findServedRow(slot);
+    long orderMicros =
+        Math.max(
+            correction.getEventMicros(), served == null ? Long.MIN_VALUE : served.orderMicros());
+    keepGreater(writtenRows, slot, new Row(correction.bytes(), Layer.NONE, 0, orderMicros, number));
+    Row loaded = snapshotRows.get(slot);
+    if (loaded != null && orderMicros <= loaded.layer().asOfMicros()) {
+      snapshotRows.setPlain(
+          slot, new Row(correction.bytes(), loaded.layer(), 0, orderMicros, number));
+    }
+  }
+
+  private static void keepGreater(
+      AtomicReferenceArray<@Nullable Row> rows, int slot, @Nullable Row row) {
+    if (row != null && isGreater(row, rows.get(slot))) {
+      rows.setPlain(slot, row);
     }
   }
 
@@ -143,13 +185,16 @@ final class AsOfIndex {
   }
 
   byte @Nullable [] findRow(int lookup) {
-    Row written = writtenRows.get(slotByLookup[lookup]);
-    Row loaded = snapshotRows.get(slotByLookup[lookup]);
-    if (written != null
-        && (loaded == null
-            || RowHeader.getEventTimeMicros(written.bytes(), 0) > loaded.layer().asOfMicros())) {
-      return written.bytes();
-    }
-    return loaded == null ? null : loaded.bytes();
+    Row served = findServedRow(slotByLookup[lookup]);
+    return served == null ? null : served.bytes();
+  }
+
+  private @Nullable Row findServedRow(int slot) {
+    Row written = writtenRows.get(slot);
+    Row loaded = snapshotRows.get(slot);
+    return written != null
+            && (loaded == null || written.orderMicros() > loaded.layer().asOfMicros())
+        ? written
+        : loaded;
   }
 }

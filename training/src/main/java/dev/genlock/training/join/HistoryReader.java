@@ -15,15 +15,17 @@ import dev.genlock.ingest.load.SourceFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjIntConsumer;
 
 /** Offers the history of one source generation to an {@link AsOfIndex}. */
 final class HistoryReader {
   private final DuckDatabase database;
   private final SourceFields fields;
   private final FileOptions options;
-  private final AsOfIndex index;
   private final KeyCodec keyCodec;
   private final RowLayout layout;
   private final List<String> warnings = new ArrayList<>();
@@ -31,25 +33,41 @@ final class HistoryReader {
   private long lastSnapshotMicros = Long.MIN_VALUE;
 
   HistoryReader(
-      DuckDatabase database,
-      SourceDefinition source,
-      SourceFields fields,
-      FileOptions options,
-      AsOfIndex index) {
+      DuckDatabase database, SourceDefinition source, SourceFields fields, FileOptions options) {
     this.database = database;
     this.fields = fields;
     this.options = options;
-    this.index = index;
     keyCodec = KeyCodec.of(source.entities());
     layout = RowLayout.of(source);
   }
 
-  void readHistory(TrainingSetRequest.History history) {
+  CorrectionHistory readCorrections(List<String> patterns) {
+    Queue<HistoryRow> corrections = new ConcurrentLinkedQueue<>();
+    if (!patterns.isEmpty()) {
+      readRows(openRows(patterns), true, (row, length) -> corrections.add(copyRow(row, length)));
+    }
+    return new CorrectionHistory(corrections);
+  }
+
+  void readHistory(
+      TrainingSetRequest.History history, CorrectionHistory corrections, AsOfIndex index) {
     if (!history.patterns().isEmpty()) {
-      offerRows(openRows(history.patterns()), Long.MIN_VALUE, AsOfIndex.Layer.NONE);
+      readRows(
+          openRows(history.patterns()),
+          false,
+          (row, length) -> {
+            if (corrections.mayRevoke(row)) {
+              corrections.deferRow(copyRow(row, length));
+            } else {
+              offerRow(index, AsOfIndex.Layer.NONE, row, length);
+            }
+          });
+      corrections
+          .listUnrevokedRows()
+          .forEach(row -> offerRow(index, AsOfIndex.Layer.NONE, row, row.bytes().length));
     }
     for (int number = 0; number < history.snapshots().size(); number++) {
-      readSnapshot(history.snapshots().get(number), 2 * number + 1);
+      readSnapshot(history.snapshots().get(number), 2 * number + 1, index);
     }
   }
 
@@ -62,7 +80,7 @@ final class HistoryReader {
   }
 
   /** Deletes every key, and offers the snapshot's rows above that, all at one time. */
-  private void readSnapshot(TrainingSetRequest.Snapshot snapshot, int precedence) {
+  private void readSnapshot(TrainingSetRequest.Snapshot snapshot, int precedence, AsOfIndex index) {
     FileRows rows = openRows(List.of(snapshot.pattern()));
     LongAccumulator maxEventMicros = new LongAccumulator(Math::max, Long.MIN_VALUE);
     LongAccumulator maxCreatedMicros = new LongAccumulator(Math::max, Long.MIN_VALUE);
@@ -99,16 +117,14 @@ final class HistoryReader {
     }
     lastSnapshotMicros = visibleFromMicros;
     RowWriter writer = new RowWriter(layout);
-    int length = writer.writeTombstone(asOfMicros, asOfMicros);
+    int length = writer.writeTombstone(Timestamps.MIN_MICROS, Timestamps.MIN_MICROS);
     index.offerRowToAllKeys(
         visibleFromMicros,
         new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence),
         writer.getBuffer(),
         length);
-    offerRows(
-        rows,
-        visibleFromMicros,
-        new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence + 1));
+    AsOfIndex.Layer layer = new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence + 1);
+    readRows(rows, false, (row, rowLength) -> offerRow(index, layer, row, rowLength));
   }
 
   private FileRows openRows(List<String> patterns) {
@@ -117,7 +133,23 @@ final class HistoryReader {
     return files.openRows(database, fields.getFields(), options);
   }
 
-  private void offerRows(FileRows rows, long visibleFromMicros, AsOfIndex.Layer layer) {
+  private static void offerRow(AsOfIndex index, AsOfIndex.Layer layer, HistoryRow row, int length) {
+    index.offerRow(
+        row.key(),
+        Math.max(layer.visibleFromMicros(), row.getVisibleFromMicros()),
+        layer,
+        row.position(),
+        row.bytes(),
+        length);
+  }
+
+  private static HistoryRow copyRow(HistoryRow row, int length) {
+    return new HistoryRow(row.key(), Arrays.copyOf(row.bytes(), length), row.position());
+  }
+
+  /** Passes each row, in a reused buffer, and its length to {@code consumer} on several threads. */
+  private void readRows(
+      FileRows rows, boolean areCorrections, ObjIntConsumer<HistoryRow> consumer) {
     rows.readInParallel(
         firstPosition -> {
           RowWriter writer = new RowWriter(layout);
@@ -125,15 +157,14 @@ final class HistoryReader {
           return values -> {
             byte[] key = keyCodec.encodeParts(Arrays.copyOf(values, fields.getKeyCount()));
             long eventMicros = fields.getEventTimeMicros(values);
+            if (areCorrections
+                && fields.getCreatedTimeMicros(values, Long.MIN_VALUE) == Long.MIN_VALUE) {
+              throw invalidArgument(
+                  "the correction has no created time, so the row that it replaced is unknown");
+            }
             long createdMicros = fields.getCreatedTimeMicros(values, eventMicros);
             int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
-            index.offerRow(
-                key,
-                Math.max(visibleFromMicros, Math.max(eventMicros, createdMicros)),
-                layer,
-                position[0]++,
-                writer.getBuffer(),
-                length);
+            consumer.accept(new HistoryRow(key, writer.getBuffer(), position[0]++), length);
             rowCount.increment();
           };
         });

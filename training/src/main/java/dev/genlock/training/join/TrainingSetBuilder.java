@@ -25,6 +25,7 @@ import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.duckdb.DuckDBConnection;
 
 /**
@@ -143,11 +144,11 @@ public final class TrainingSetBuilder {
             .map(fields -> entities.createKeyEncoder(source.definition().entities(), fields))
             .toList();
     AsOfIndex index =
-        new AsOfIndex(
+        readHistory(
+            source,
             keyFields.size() * rowCount,
             lookup -> keyEncoders.get(lookup / rowCount).apply(lookup % rowCount),
             lookup -> entities.getTimeMicros(lookup % rowCount));
-    readHistory(source, index);
     for (int bindingIndex : source.bindingIndexes()) {
       int firstLookup =
           keyFields.indexOf(manifest.views().get(bindingIndex).keyFields()) * rowCount;
@@ -157,18 +158,38 @@ public final class TrainingSetBuilder {
     }
   }
 
-  private void readHistory(SourceUse source, AsOfIndex index) {
+  private AsOfIndex readHistory(
+      SourceUse source,
+      int lookupCount,
+      IntFunction<byte[]> getKey,
+      IntToLongFunction getTimeMicros) {
     BitSet usedColumns = new BitSet();
     source.bindingIndexes().forEach(view -> usedColumns.or(views.get(view).getSourceColumns()));
     SourceFields fields =
         new SourceFields(
             source.definition(), source.history().createdTimeColumn(), usedColumns::get);
     HistoryReader reader =
-        new HistoryReader(database, source.definition(), fields, request.fileOptions(), index);
-    reader.readHistory(source.history());
+        new HistoryReader(database, source.definition(), fields, request.fileOptions());
+    CorrectionHistory correctionHistory =
+        reader.readCorrections(source.history().correctionPatterns());
+    List<HistoryRow> corrections = correctionHistory.listCorrections();
+    // Each correction looks up the row that it replaced.
+    AsOfIndex index =
+        new AsOfIndex(
+            lookupCount + corrections.size(),
+            lookup ->
+                lookup < lookupCount
+                    ? getKey.apply(lookup)
+                    : corrections.get(lookup - lookupCount).key(),
+            lookup ->
+                lookup < lookupCount
+                    ? getTimeMicros.applyAsLong(lookup)
+                    : corrections.get(lookup - lookupCount).getVisibleFromMicros());
+    reader.readHistory(source.history(), correctionHistory, index);
     warnings.addAll(reader.getWarnings());
     historyRowCount += reader.getRowCount();
-    index.finish();
+    index.finish(corrections);
+    return index;
   }
 
   private String createQuery(List<Selection> entitySelections) {

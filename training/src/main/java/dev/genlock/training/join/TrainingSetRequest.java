@@ -31,9 +31,20 @@ public record TrainingSetRequest(
    * @param createdTimeColumn null for {@code _created_time}, if the files have it
    */
   public record History(
-      List<String> patterns, List<Snapshot> snapshots, @Nullable String createdTimeColumn) {
+      List<String> patterns,
+      List<Snapshot> snapshots,
+      List<String> correctionPatterns,
+      @Nullable String createdTimeColumn) {
+    public History(
+        List<String> patterns, List<Snapshot> snapshots, @Nullable String createdTimeColumn) {
+      this(patterns, snapshots, List.of(), createdTimeColumn);
+    }
+
     List<String> listAllPatterns() {
-      return Stream.concat(patterns.stream(), snapshots.stream().map(Snapshot::pattern)).toList();
+      return Stream.of(
+              patterns, snapshots.stream().map(Snapshot::pattern).toList(), correctionPatterns)
+          .flatMap(List::stream)
+          .toList();
     }
   }
 

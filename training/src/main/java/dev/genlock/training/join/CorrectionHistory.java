@@ -1,0 +1,84 @@
+package dev.genlock.training.join;
+
+import dev.genlock.core.image.TimeLimits;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The corrections of one source, and the rows that they revoke: those that were still dated in the
+ * future when they were corrected, and their replays.
+ */
+final class CorrectionHistory {
+  private record KeyAndTime(ByteBuffer key, long eventMicros) {}
+
+  private final Collection<HistoryRow> corrections;
+
+  /** For each key and visibility time, the latest created time of a correction. */
+  private final Map<ByteBuffer, NavigableMap<Long, Long>> createdTimesByKey = new HashMap<>();
+
+  private final Map<KeyAndTime, List<HistoryRow>> deferredRows = new HashMap<>();
+
+  CorrectionHistory(Collection<HistoryRow> corrections) {
+    this.corrections = corrections;
+    for (HistoryRow row : corrections) {
+      createdTimesByKey
+          .computeIfAbsent(ByteBuffer.wrap(row.key()), _ -> new TreeMap<>())
+          .merge(row.getVisibleFromMicros(), row.getCreatedMicros(), Math::max);
+    }
+  }
+
+  /** Returns the corrections that are not revoked, in the order of their effect. */
+  List<HistoryRow> listCorrections() {
+    return corrections.stream()
+        .filter(row -> !isRevoked(row))
+        .sorted(
+            Comparator.comparingLong(HistoryRow::getVisibleFromMicros)
+                .thenComparingLong(HistoryRow::getCreatedMicros)
+                .thenComparingLong(HistoryRow::getEventMicros)
+                .thenComparingLong(HistoryRow::position))
+        .toList();
+  }
+
+  boolean mayRevoke(HistoryRow row) {
+    return !corrections.isEmpty() && streamCreatedTimes(row).findAny().isPresent();
+  }
+
+  /** Holds {@code row} until all rows of its key and event time are known. */
+  synchronized void deferRow(HistoryRow row) {
+    deferredRows
+        .computeIfAbsent(
+            new KeyAndTime(ByteBuffer.wrap(row.key()), row.getEventMicros()),
+            _ -> new ArrayList<>())
+        .add(row);
+  }
+
+  synchronized List<HistoryRow> listUnrevokedRows() {
+    return deferredRows.values().stream()
+        .filter(rows -> rows.stream().noneMatch(this::isRevoked))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private boolean isRevoked(HistoryRow row) {
+    return streamCreatedTimes(row).anyMatch(micros -> row.getCreatedMicros() < micros);
+  }
+
+  /** Returns the created times of the corrections for which {@code row} is a future row. */
+  private Stream<Long> streamCreatedTimes(HistoryRow row) {
+    NavigableMap<Long, Long> times = createdTimesByKey.get(ByteBuffer.wrap(row.key()));
+    return times == null
+        ? Stream.empty()
+        : times
+            .subMap(row.getEventMicros() - TimeLimits.MAX_FUTURE_MICROS, row.getEventMicros())
+            .values()
+            .stream();
+  }
+}
