@@ -18,4 +18,4 @@ A second tester then rolled back to a version that the replica had missed, and r
 
 **Failed attempt.** Copying only the written rows left keys `NOT_FOUND` that both snapshots have, and the case script still failed.
 
-**Not covered.** After a missed rollback, or a load with an earlier as-of time, rows in the replica's archives are not merged; the warning names the source. If the replica's version has expired from the catalog as well, its as-of time is unknown, and an undone load's rows are kept.
+**Not covered.** Archives were [merged only later](bug-recover-empties-shard-after-missed-rollback.md). If the replica's version has expired from the catalog, its as-of time is unknown, and an undone load's rows are kept.

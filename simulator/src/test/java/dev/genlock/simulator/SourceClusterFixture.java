@@ -107,14 +107,17 @@ abstract class SourceClusterFixture {
 
   /** Serves a snapshot of one other key that is older than all written rows. */
   void replaceRows() {
-    Instant asOf = getNow().minusSeconds(3600);
+    replaceRows(getNow().minusSeconds(3600));
+  }
+
+  void replaceRows(Instant asOf) {
     ReplaceLoad load =
         awaitResult(
             client
                 .getDataVersionClient()
                 .beginReplaceAsync(
                     writer,
-                    new AdminRequest.BeginReplace("orders", 1, asOf, asOf, 1, 0, null, List.of()),
+                    new AdminRequest.BeginReplace("orders", 1, asOf, asOf, 1, 0, 1.0, List.of()),
                     AdminOptions.DEFAULT));
     awaitResult(load.writeAsync(List.of(Map.of("id", -1, "time", asOf, "text", "loaded"))));
     runWhenStaged.run();

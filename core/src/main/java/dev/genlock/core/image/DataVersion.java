@@ -1,5 +1,7 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * One set of rows of a source generation: the rows of a {@code replace} load, which are dated up to
  * {@code asOfMicros}, and the written rows that are dated after it.
@@ -15,6 +17,7 @@ package dev.genlock.core.image;
  * @param freshAfterMicros while MERGING, the event time after which a served row counts as fresh
  * @param expiredBeforeMicros the archived rows that are dated before this are not restored: the
  *     writes that superseded them may have expired under a retention that has since been lengthened
+ * @param restoredTableId the table id of the archived version that its rollback copied, or 0
  */
 public record DataVersion(
     int number,
@@ -23,7 +26,19 @@ public record DataVersion(
     State state,
     long stateEpoch,
     long freshAfterMicros,
-    long expiredBeforeMicros) {
+    long expiredBeforeMicros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int restoredTableId) {
+
+  public DataVersion(
+      int number,
+      int tableId,
+      long asOfMicros,
+      State state,
+      long stateEpoch,
+      long freshAfterMicros,
+      long expiredBeforeMicros) {
+    this(number, tableId, asOfMicros, state, stateEpoch, freshAfterMicros, expiredBeforeMicros, 0);
+  }
 
   public DataVersion(
       int number,
@@ -79,7 +94,8 @@ public record DataVersion(
         newState,
         newStateEpoch,
         freshAfterMicros,
-        expiredBeforeMicros);
+        expiredBeforeMicros,
+        restoredTableId);
   }
 
   DataVersion withRowsExpiredBefore(long floorMicros) {
@@ -90,6 +106,7 @@ public record DataVersion(
         state,
         stateEpoch,
         freshAfterMicros,
-        Math.max(expiredBeforeMicros, floorMicros));
+        Math.max(expiredBeforeMicros, floorMicros),
+        restoredTableId);
   }
 }

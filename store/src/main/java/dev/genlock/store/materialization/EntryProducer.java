@@ -23,6 +23,7 @@ final class EntryProducer {
 
   final WaitingWrites waiting;
   final BackgroundWork background;
+  private final ShardContext shard;
   private final NodeContext node;
   private final ShardState state;
   private final int keyspaceId;
@@ -37,6 +38,7 @@ final class EntryProducer {
 
   EntryProducer(ShardContext shard, int keyspaceId, long forcedRecoveryEpoch) {
     this.forcedRecoveryEpoch = forcedRecoveryEpoch;
+    this.shard = shard;
     node = shard.node();
     state = shard.state();
     this.keyspaceId = keyspaceId;
@@ -136,7 +138,7 @@ final class EntryProducer {
   /** Returns whether writes may share the entry: it must not rename the tables that they go to. */
   private boolean reconcileTables(ShardRole role, BatchLimits limits) {
     TableReconciler tables =
-        new TableReconciler(node.generations, state, keyspaceId, forcedRecoveryEpoch, missedMerges);
+        new TableReconciler(shard, keyspaceId, forcedRecoveryEpoch, missedMerges);
     tables.commands.forEach(node.entry::addCommand);
     tables.commands.forEach(background::handleCommand);
     tablesMatchImage = tables.commands.isEmpty() && tables.missedMerges.isEmpty();
@@ -149,7 +151,7 @@ final class EntryProducer {
       tables
           .missedMerges
           .getFirst()
-          .addPage(node, BackgroundTask.MAX_PAGES_PER_ENTRY * limits.backfillBytes());
+          .addPage(BackgroundTask.MAX_PAGES_PER_ENTRY * limits.backfillBytes(), tables.canCompute);
       return false;
     }
     return tables.commands.stream()

@@ -45,6 +45,10 @@ final class TableReconciler {
   /** False if the shard maintains a view that this node cannot compute. */
   boolean canCompute = true;
 
+  /** The archives that have left the image, but that a missed merge may still read. */
+  private final Set<Integer> mergedArchiveIds = new TreeSet<>();
+
+  private final ShardContext shard;
   private final GenerationIndex generations;
   private final ShardState state;
   private final long forcedRecoveryEpoch;
@@ -55,15 +59,15 @@ final class TableReconciler {
 
   /** {@code mergesByVersionId} keeps the progress of missed merges, by their staged versions. */
   TableReconciler(
-      GenerationIndex generations,
-      ShardState state,
+      ShardContext shard,
       int keyspaceId,
       long forcedRecoveryEpoch,
       Map<Integer, MissedMerge> mergesByVersionId) {
     this.forcedRecoveryEpoch = forcedRecoveryEpoch;
     this.mergesByVersionId = mergesByVersionId;
-    this.generations = generations;
-    this.state = state;
+    this.shard = shard;
+    generations = shard.node().generations;
+    state = shard.state();
     for (IndexedSource source : generations.getSources()) {
       if (source.generation().keyspaceId() == keyspaceId) {
         sources.add(source);
@@ -87,6 +91,12 @@ final class TableReconciler {
       // A new shard of a reshard can miss a switch. It archives the rows that it has staged, which
       // are not exported again, and catches up in the next entry. A recovered shard merges first.
       boolean needsMerge = table != null && source.served().mayPrecedeRecovery(forcedRecoveryEpoch);
+      if (needsMerge) {
+        source
+            .generation()
+            .dataVersions()
+            .forEach(version -> mergedArchiveIds.add(version.restoredTableId()));
+      }
       if (generations.findSourceOfVersion(stagedId) == null
           || stagedId == source.getStagedVersionId()) {
         addCommand(Kind.STAGE_VERSION, source.getId(), source.served().tableId());
@@ -95,7 +105,7 @@ final class TableReconciler {
         }
       } else if (table != null && needsMerge) {
         MissedMerge merge =
-            mergesByVersionId.computeIfAbsent(stagedId, _ -> new MissedMerge(state, source, table));
+            mergesByVersionId.computeIfAbsent(stagedId, _ -> new MissedMerge(shard, source, table));
         if (!merge.isFinished()) {
           missedMerges.add(merge);
           return;
@@ -197,7 +207,8 @@ final class TableReconciler {
       }
     }
     for (int versionId : state.getArchiveIds()) {
-      if (generations.findSourceOfVersion(versionId) == null) {
+      if (generations.findSourceOfVersion(versionId) == null
+          && !mergedArchiveIds.contains(versionId)) {
         addCommand(Kind.DROP_ARCHIVE, versionId, 0);
       }
     }
