@@ -152,6 +152,25 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
+  void numberFloorCoversGenerationsThatGcRemoved() {
+    for (int number = 1; number <= 5; number++) {
+      apply(formatView("old", number, "never"));
+      call(new AdminRequest.RetireView("old", number, true));
+    }
+    host.registryHeapBytes = 1;
+    call(new AdminRequest.CollectGarbage());
+    assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, new AdminRequest.GetView("old", 5))
+        .contains("gc has removed");
+    // The backup's age would add to the floor.
+    advanceTime(DAY);
+
+    restoreCatalog(target, exportCatalog(this));
+
+    assertThat(target.apply(formatView("old", 1, "never")).views().getFirst().generation())
+        .isEqualTo(106);
+  }
+
+  @Test
   void catalogOfClusterVersion3IsRefusedAtVersion2() {
     CatalogFixture older = new CatalogFixture() {};
     older.host.resetImage(ClusterVersion.INITIAL);

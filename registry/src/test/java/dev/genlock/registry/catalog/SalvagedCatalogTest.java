@@ -1,21 +1,27 @@
 package dev.genlock.registry.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
+  private static final String REQUIRED_SETTINGS = "initial_load: required, max_lag: never";
+
   @Test
   void removedKeyspaceStaysRemoved() {
     byte[] catalog = exportCatalog(this);
@@ -223,6 +229,107 @@ class SalvagedCatalogTest extends RestoreFixture {
     assertThat(host.loop.getNanoTime() - savedNanos).isBetween(0L, 500_000_000L);
   }
 
+  @Test
+  @ExpectedToFail("salvage-forgets-longer-retention")
+  void rowsThatARetentionRemovedAfterTheCatalogCloseTheGate() {
+    assertRemovedRowsCloseGate(exportCatalog(this));
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-longer-retention")
+  void rowsThatARetentionRemovedFromAnAddedSourceCloseTheGate() {
+    assertRemovedRowsCloseGate(exportCatalog(createCluster()));
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-required-load")
+  void viewWaitsForALoadThatBecameRequiredAfterTheCatalog() {
+    retireViews();
+    byte[] catalog = exportCatalog(this);
+    String definitions = formatSource(REQUIRED_SETTINGS) + formatView("loaded", 1, "never");
+    applyAndBackfill(definitions);
+
+    restoreWithCurrentLayout(catalog);
+    int number = target.applyAndBackfill(definitions).views().getFirst().generation();
+
+    assertThat(target.getState("loaded", number)).isEqualTo(GenerationState.BACKFILLING);
+    target.load(1, target.getNow(), target.getNow(), true);
+    assertThat(target.getState("loaded", number)).isEqualTo(GenerationState.READY);
+  }
+
+  @Test
+  void viewStaysReadyIfItsLoadPrecededTheRequirement() {
+    byte[] catalog = exportCatalog(this);
+    replace(1, getNow());
+    apply(formatSource(REQUIRED_SETTINGS));
+
+    restoreWithCurrentLayout(catalog);
+
+    assertThat(target.getState("prep", 3)).isEqualTo(GenerationState.READY);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-with-old-backup-forgets-missed-deletes")
+  void deletesOfALoadAfterACatalogOfVersion2AreCompared() {
+    DataVersionFixture upgraded = new DataVersionFixture() {};
+    upgraded.host.resetImage(ClusterVersion.INITIAL);
+    upgraded.applyAndBackfill(formatSource(SETTINGS) + formatView("prep", 1, "never"));
+    checkpointWriter(upgraded, openWriter(upgraded), "a", 1);
+    upgraded.apply(formatSource(SETTINGS + ", revision: other"));
+    byte[] catalog = exportCatalog(upgraded);
+    upgraded.call(new AdminRequest.UpgradeCluster());
+    Instant asOf = upgraded.getNow();
+    upgraded.replace(2, asOf);
+
+    byte[] salvaged = salvageCatalog(upgraded, catalog);
+    restoreCatalog(target, salvaged);
+    target.getStatus();
+
+    assertThat(target.host.lastStatusRequest.generations().getLast().deletionMicros())
+        .isEqualTo(Timestamps.toMicros(asOf));
+    assertThat(CatalogExport.decodeCatalog(catalog).version2ErasureIds()).isNull();
+    assertThat(CatalogExport.decodeCatalog(salvaged).version2ErasureIds()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-reapplied-definition")
+  void definitionThatWasAppliedAgainAfterTheCatalogNeedsOlderRows() {
+    String definition = formatSource(SETTINGS + ", revision: other");
+    apply(definition);
+    byte[] catalog = exportCatalog(this);
+    call(new AdminRequest.RetireSource("stats", 2, true));
+    apply(definition);
+    getStatus();
+
+    restoreWithCurrentLayout(catalog);
+    target.apply(definition);
+    target.getStatus();
+
+    assertThat(target.host.lastStatusRequest.generations().getLast().olderFloorMicros())
+        .isEqualTo(host.lastStatusRequest.generations().getLast().olderFloorMicros());
+  }
+
+  private void assertRemovedRowsCloseGate(byte[] catalog) {
+    retireViews();
+    apply(formatSource(SETTINGS + ", retention: 1h"));
+    push(1);
+    advanceTime(MINUTE);
+    String definitions =
+        formatSource(SETTINGS + ", retention: 30d") + formatView("long_lived", 1, "10d");
+    applyAndBackfill(definitions);
+
+    // Without a gap, which would close the gate too.
+    target.call(new AdminRequest.BeginRestore("backup", salvageCatalog(this, catalog), 100));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", false));
+    target.push(1);
+    int number = target.applyAndBackfill(definitions).views().getFirst().generation();
+    String manifestId = target.createManifest("long_lived@" + number + ":*");
+
+    assertThatThrownBy(() -> target.promote("new", manifestId))
+        .hasMessageContaining("an earlier retention");
+  }
+
   private void retireViews() {
     for (int number = 1; number <= 3; number++) {
       call(new AdminRequest.RetireView("prep", number, true));
@@ -230,11 +337,14 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   private void restoreWithCurrentLayout(byte[] catalog) {
-    restoreCatalog(
-        target,
-        SalvagedCatalog.fromBackup("cluster", catalog)
-            .exportCatalog(ClusterLayout.fromImage(host.getImage()), Map.of(), List.of(), getNow())
-            .reply()
-            .catalog());
+    restoreCatalog(target, salvageCatalog(this, catalog));
+  }
+
+  private static byte[] salvageCatalog(CatalogFixture cluster, byte[] catalog) {
+    return SalvagedCatalog.fromBackup("cluster", catalog)
+        .exportCatalog(
+            ClusterLayout.fromImage(cluster.host.getImage()), Map.of(), List.of(), cluster.getNow())
+        .reply()
+        .catalog();
   }
 }
