@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -230,19 +229,16 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-longer-retention")
   void rowsThatARetentionRemovedAfterTheCatalogCloseTheGate() {
     assertRemovedRowsCloseGate(exportCatalog(this));
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-longer-retention")
   void rowsThatARetentionRemovedFromAnAddedSourceCloseTheGate() {
     assertRemovedRowsCloseGate(exportCatalog(createCluster()));
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-required-load")
   void viewWaitsForALoadThatBecameRequiredAfterTheCatalog() {
     retireViews();
     byte[] catalog = exportCatalog(this);
@@ -269,7 +265,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-with-old-backup-forgets-missed-deletes")
   void deletesOfALoadAfterACatalogOfVersion2AreCompared() {
     DataVersionFixture upgraded = new DataVersionFixture() {};
     upgraded.host.resetImage(ClusterVersion.INITIAL);
@@ -292,7 +287,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-reapplied-definition")
   void definitionThatWasAppliedAgainAfterTheCatalogNeedsOlderRows() {
     String definition = formatSource(SETTINGS + ", revision: other");
     apply(definition);

@@ -151,11 +151,16 @@ public final class DefinitionManager {
             : List.of());
   }
 
+  static boolean addsLoadRequirement(
+      CatalogEditor editor, SourceGeneration source, SourceDefinition definition) {
+    return source.definition().initialLoad() == InitialLoad.NONE
+        && definition.initialLoad() == InitialLoad.REQUIRED
+        && editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
+  }
+
   /** Takes back the completeness that only {@code initial_load: none} gave a generation. */
   private void requireInitialLoad(SourceGeneration source, SourceDefinition definition) {
-    if (source.definition().initialLoad() != InitialLoad.NONE
-        || definition.initialLoad() != InitialLoad.REQUIRED
-        || !editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+    if (!addsLoadRequirement(editor, source, definition)) {
       return;
     }
     if (!DataVersionManager.requireLoadedArchives(editor, source)) {

@@ -224,7 +224,8 @@ public final class RestoreManager {
       if (!request.retentions().isEmpty()) {
         throw new GenlockException(
             ErrorCode.CONFLICT,
-            "a restore with a longer retention needs cluster version 3; run 'genlock cluster upgrade'");
+            "a restore with a longer retention needs cluster version 3; run 'genlock cluster upgrade'"
+                + " first, or restore into a new cluster if an earlier attempt has begun in this one");
       }
       return;
     }

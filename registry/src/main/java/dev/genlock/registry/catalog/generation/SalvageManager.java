@@ -13,6 +13,7 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -69,6 +70,7 @@ public final class SalvageManager {
     for (SourceGeneration source : image.sources().values()) {
       boolean isNew = editor.image.sources.find(source.id()) == null;
       adoptSource(editor, source, versionIds.get(source.id()), isNew);
+      recordUnseenApplies(editor, oldSources.get(source.id()), source, layout, salvageTime);
       if (isNew) {
         changes.add("added source " + editor.getSourceName(source.id()));
       }
@@ -78,6 +80,34 @@ public final class SalvageManager {
     recordLostWrites(editor, image, incompleteShardIds);
     skipIssuedNumbers(editor, layout, image);
     return changes;
+  }
+
+  /**
+   * Records what the applies that turned {@code oldSource} into {@code source} recorded. The old
+   * cluster has checked them against a newer catalog, so none is refused. {@code salvageTime} is
+   * the upper bound of their times.
+   */
+  private static void recordUnseenApplies(
+      CatalogEditor editor,
+      @Nullable SourceGeneration oldSource,
+      SourceGeneration source,
+      ClusterLayout layout,
+      Instant salvageTime) {
+    if (oldSource == null) {
+      editor.sources = editor.sources.withCurrent(source.id());
+      ComparisonManager.recordApply(editor, source);
+    } else if (DefinitionManager.addsLoadRequirement(editor, oldSource, source.definition())
+        && editor.getProgress(source.id()).snapshotMicros() == SourceProgress.NONE
+        && !layout.loadedSourceIds().contains(source.id())) {
+      editor.editProgress(source.id(), ProgressEditor::markIncomplete);
+    }
+    Long floorMicros = source.expiredBeforeMicros();
+    if (floorMicros != null
+        && (oldSource == null || !floorMicros.equals(oldSource.expiredBeforeMicros()))) {
+      editor.editProgress(
+          source.id(),
+          progress -> progress.recordRetentionChange(Timestamps.toMicros(salvageTime)));
+    }
   }
 
   /** A view that the catalog has as READY says nothing about a load that was required later. */
@@ -178,9 +208,6 @@ public final class SalvageManager {
         editor,
         source.withDataVersions(
             List.of(version.withState(DataVersion.State.SERVED, version.stateEpoch()))));
-    if (isNew) {
-      editor.sources = editor.sources.withCurrent(source.id());
-    }
     if (isLaterLoad) {
       DataVersionManager.recordUnseenLoad(editor, source.id());
     }

@@ -12,6 +12,7 @@ import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.registry.catalog.generation.RestoreManager.BackupCatalog;
 import dev.genlock.registry.catalog.generation.SalvageManager;
+import dev.genlock.registry.catalog.generation.StateConverter;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -163,19 +164,21 @@ public final class SalvagedCatalog {
     CatalogEditor editor =
         new CatalogEditor(
             catalog.state(), new ImageEditor(catalog.image()), catalog.timeMicros(), 0, false);
-    if (catalog.version2ErasureIds() != null) {
+    // The cluster may have been upgraded after the catalog was saved.
+    List<Long> version2ErasureIds =
+        catalog.version2ErasureIds() != null
+            ? catalog.version2ErasureIds()
+            : CatalogExport.listVersion2ErasureIds(new ImageEditor(layout.toImage()));
+    if (version2ErasureIds != null) {
       // A backup's image has no cluster version.
       editor.image.raiseClusterVersion(ClusterVersion.RELEASE_0_3);
+      StateConverter.convertState(editor);
     }
     List<String> changes =
         SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds, salvageTime);
     return new Export(
         CatalogExport.exportCatalog(
-            editor,
-            clusterId,
-            catalog.history(),
-            catalog.retryRecords(),
-            catalog.version2ErasureIds()),
+            editor, clusterId, catalog.history(), catalog.retryRecords(), version2ErasureIds),
         changes);
   }
 }
