@@ -4,8 +4,11 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.DerivedColumns;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.launcher.cluster.Directories;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
@@ -18,9 +21,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Regroups the rows of shards by source and data version, in temporary files. Shards switch to a
@@ -32,19 +39,31 @@ final class RowSpool implements AutoCloseable {
   private final Path directory;
   private final Map<Integer, Integer> versionIdsBySourceId = new TreeMap<>();
   private final Map<Path, Integer> blockCounts = new HashMap<>();
-  private final Map<Path, Long> rowCounts = new HashMap<>();
+  private final Set<Integer> incompleteShardIds;
 
-  RowSpool(Path parent) throws IOException {
+  /** The versions that incomplete shards serve, by source id. */
+  private final Map<Integer, Set<Integer>> incompleteVersionIds = new HashMap<>();
+
+  /** The shards {@code incompleteShardIds} may lack acknowledged writes, and so a whole version. */
+  RowSpool(Path parent, List<Integer> incompleteShardIds) throws IOException {
+    this.incompleteShardIds = Set.copyOf(incompleteShardIds);
     directory = Files.createDirectory(parent.resolve("spool"));
   }
 
   void addShard(ShardState shard) {
     for (ShardTable source : shard.getSources()) {
       versionIdsBySourceId.merge(source.getId(), source.getVersionId(), Math::max);
-      addRows(source.getId(), source.getVersionId(), source.getRows());
+      Path file = getFile(source.getId(), source.getVersionId());
+      if (incompleteShardIds.contains(shard.getShardId())) {
+        file = getIncompleteFile(source.getId(), source.getVersionId());
+        incompleteVersionIds
+            .computeIfAbsent(source.getId(), _ -> new TreeSet<>())
+            .add(source.getVersionId());
+      }
+      addRows(source.getId(), file, source.getRows());
       Table stagedRows = source.findStagedRows();
       if (stagedRows != null) {
-        addRows(source.getId(), source.getStagedVersionId(), stagedRows);
+        addRows(source.getId(), getFile(source.getId(), source.getStagedVersionId()), stagedRows);
       }
     }
   }
@@ -54,13 +73,49 @@ final class RowSpool implements AutoCloseable {
     return versionIdsBySourceId;
   }
 
-  long getRowCount(int sourceId) {
-    return rowCounts.getOrDefault(getServedFile(sourceId), 0L);
+  /**
+   * Passes on the row blocks of a source's newest served version, and deletes them. An incomplete
+   * shard that has not switched to it also keeps its older rows, except those of an undone load. A
+   * restore keeps the newest row of each key.
+   *
+   * @param versions the source's data versions in the layout
+   */
+  void drainRows(int sourceId, List<DataVersion> versions, Consumer<byte[]> consumer) {
+    int newestId = versionIdsBySourceId.getOrDefault(sourceId, sourceId);
+    DataVersion newest = findVersion(versions, newestId);
+    drainFile(getFile(sourceId, newestId), consumer);
+    for (int versionId : incompleteVersionIds.getOrDefault(sourceId, Set.of())) {
+      Path file = getIncompleteFile(sourceId, versionId);
+      DataVersion version = findVersion(versions, versionId);
+      if (version != null
+          && newest != null
+          && (version.number() > newest.number() || version.asOfMicros() > newest.asOfMicros())) {
+        long afterMicros = Math.max(version.asOfMicros(), newest.asOfMicros());
+        drainFile(file, block -> consumer.accept(selectRowsAfter(block, afterMicros)));
+      } else {
+        drainFile(file, consumer);
+      }
+    }
   }
 
-  /** Passes on the row blocks of a source's newest served version, and deletes them. */
-  void drainRows(int sourceId, Consumer<byte[]> consumer) {
-    Path file = getServedFile(sourceId);
+  private static @Nullable DataVersion findVersion(List<DataVersion> versions, int versionId) {
+    return versions.stream()
+        .filter(version -> version.tableId() == versionId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static byte[] selectRowsAfter(byte[] block, long afterMicros) {
+    RowBlockWriter selected = new RowBlockWriter();
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+      if (RowTrailer.getOrderMicros(block, row.getRowOffset(), row.getRowLength()) > afterMicros) {
+        selected.append(row.getTableId(), row);
+      }
+    }
+    return selected.toByteArray();
+  }
+
+  private void drainFile(Path file, Consumer<byte[]> consumer) {
     int blockCount = blockCounts.getOrDefault(file, 0);
     if (blockCount == 0) {
       return;
@@ -81,9 +136,7 @@ final class RowSpool implements AutoCloseable {
     Directories.deleteTree(directory);
   }
 
-  private void addRows(int sourceId, int versionId, Table rows) {
-    Path file = getFile(sourceId, versionId);
-    rowCounts.merge(file, rows.getRowCount(), Long::sum);
+  private void addRows(int sourceId, Path file, Table rows) {
     RowBlockWriter block = new RowBlockWriter();
     try (DataOutputStream output =
         new DataOutputStream(Files.newOutputStream(file, CREATE, APPEND))) {
@@ -99,8 +152,8 @@ final class RowSpool implements AutoCloseable {
     }
   }
 
-  private Path getServedFile(int sourceId) {
-    return getFile(sourceId, versionIdsBySourceId.getOrDefault(sourceId, sourceId));
+  private Path getIncompleteFile(int sourceId, int versionId) {
+    return directory.resolve(sourceId + "-" + versionId + "-incomplete");
   }
 
   private Path getFile(int sourceId, int versionId) {

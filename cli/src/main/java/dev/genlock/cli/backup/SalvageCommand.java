@@ -6,6 +6,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.control.RegistryPosition;
@@ -127,13 +128,17 @@ public final class SalvageCommand implements Callable<Integer> {
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     SalvagedCatalog.Export export;
     List<BackupIndex.Source> sources = new ArrayList<>();
-    try (RowSpool spool = new RowSpool(outputDirectory)) {
+    try (RowSpool spool = new RowSpool(outputDirectory, incompleteShardIds)) {
       stores.readShards(image, spool::addShard);
       export =
           catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds, Instant.now());
       for (CatalogReply.SourceTable table : export.reply().sources()) {
-        directory.writeRows(table, writer -> spool.drainRows(table.tableId(), writer::addBlock));
-        sources.add(new BackupIndex.Source(table, spool.getRowCount(table.tableId()), null));
+        List<DataVersion> versions =
+            Objects.requireNonNull(image.sources().get(table.tableId())).dataVersions();
+        long rowCount =
+            directory.writeRows(
+                table, writer -> spool.drainRows(table.tableId(), versions, writer::addBlock));
+        sources.add(new BackupIndex.Source(table, rowCount, null));
       }
     }
     List<Erasure> erasures = new ArrayList<>(image.erasures().values());

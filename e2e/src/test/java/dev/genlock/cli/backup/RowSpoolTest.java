@@ -1,0 +1,96 @@
+package dev.genlock.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.table.TableMemory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shard 1 serves the newest data version, and shard 2 still serves version 1, as of time 20. */
+class RowSpoolTest {
+  private static final int SOURCE_ID = 1;
+  private static final DataVersion OLDER =
+      new DataVersion(1, 2, 20, DataVersion.State.ARCHIVED, 0, 0);
+
+  @AutoClose private final TableMemory memory = new TableMemory();
+  @TempDir Path directory;
+
+  @Test
+  void incompleteShardThatMissedALoadKeepsItsRows() throws IOException {
+    assertThat(listSavedEventTimes(2, 30, List.of(1, 2))).containsExactlyInAnyOrder(5L, 15L, 40L);
+  }
+
+  @Test
+  void incompleteShardThatMissedARollbackOmitsTheUndoneLoad() throws IOException {
+    assertThat(listSavedEventTimes(0, 20, List.of(2))).containsExactlyInAnyOrder(5L, 40L);
+  }
+
+  @Test
+  void incompleteShardThatMissedAnEarlierSnapshotOmitsTheUndoneLoad() throws IOException {
+    assertThat(listSavedEventTimes(2, 10, List.of(2))).containsExactlyInAnyOrder(5L, 40L);
+  }
+
+  @Test
+  void completeShardOmitsTheRowsOfTheReplacedVersion() throws IOException {
+    assertThat(listSavedEventTimes(2, 30, List.of(1))).containsExactly(5L);
+  }
+
+  private List<Long> listSavedEventTimes(
+      int newestNumber, long asOfMicros, List<Integer> incompleteShardIds) throws IOException {
+    DataVersion newest =
+        new DataVersion(newestNumber, 3, asOfMicros, DataVersion.State.SERVED, 0, 0);
+    List<Long> eventTimes = new ArrayList<>();
+    try (RowSpool spool = new RowSpool(directory, incompleteShardIds)) {
+      spool.addShard(createShard(1, newest, 5));
+      spool.addShard(createShard(2, OLDER, 15, 40));
+      spool.drainRows(
+          SOURCE_ID,
+          List.of(OLDER, newest),
+          block -> {
+            for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+              eventTimes.add(RowHeader.getEventTimeMicros(block, row.getRowOffset()));
+            }
+          });
+    }
+    return eventTimes;
+  }
+
+  private ShardState createShard(int shardId, DataVersion version, long... eventTimes) {
+    ShardState state =
+        new ShardState(
+            shardId,
+            memory,
+            () -> {
+              throw new AssertionError("unexpected archive");
+            },
+            new SplittableRandom(1),
+            true);
+    var source =
+        new CheckpointHeader.Source(SOURCE_ID, 0, List.of(), version.tableId(), 0, List.of(), null);
+    state.restore(new CheckpointHeader(2, 1, 1, List.of(source), List.of(), 0, 0));
+    RowBlockWriter block = new RowBlockWriter();
+    for (long eventMicros : eventTimes) {
+      byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(eventMicros).array();
+      byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
+      LittleEndian.putLong(row, RowHeader.EVENT_TIME_OFFSET, eventMicros);
+      row[RowHeader.FLAGS_OFFSET] = (byte) RowHeader.SOURCE_FLAG;
+      block.append(SOURCE_ID, key, 0, key.length, row, 0, row.length);
+    }
+    state.loadChunk(block.toByteArray());
+    return state;
+  }
+}
