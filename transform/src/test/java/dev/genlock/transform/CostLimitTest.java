@@ -19,6 +19,7 @@ import dev.genlock.core.row.RowLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,25 @@ class CostLimitTest {
     Map<String, Object> row = Map.of("cuisine", "a,".repeat(400_000));
 
     assertThat(evaluateColumn(compileWithUnlimitedSteps(feature), row)).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail("upgrade-applies-regex-limits")
+  void onlyAGenerationOfRelease1KeepsALiteralPatternAboveTheLimits() {
+    String pattern =
+        IntStream.range(10, 90)
+            .mapToObj("[0-9a-f]{64}-%d"::formatted)
+            .collect(Collectors.joining("|"));
+    FeatureDefinition feature =
+        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches('" + pattern + "')")
+            .withDialect(1);
+    FeatureDefinition columnFeature =
+        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches(missing_text)").withDialect(1);
+    Map<String, Object> row = Map.of("cuisine", "a".repeat(64) + "-10", "missing_text", pattern);
+
+    assertThat(evaluateColumn(compileWithUnlimitedSteps(feature), row)).isEqualTo("true");
+    assertThat(evaluate(feature, row)).isEqualTo(ERROR);
+    assertThat(evaluateColumn(compileWithUnlimitedSteps(columnFeature), row)).isEqualTo(ERROR);
   }
 
   private static StoredColumn compileWithUnlimitedSteps(FeatureDefinition feature) {
