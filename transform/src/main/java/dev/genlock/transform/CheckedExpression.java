@@ -15,4 +15,8 @@ record CheckedExpression(
     Map<String, Variable> variables,
     int[] requiredColumns,
     int dialect,
-    int nodeCount) {}
+    int nodeCount) {
+  CheckedExpression withAst(CelAbstractSyntaxTree newAst) {
+    return new CheckedExpression(newAst, variables, requiredColumns, dialect, nodeCount);
+  }
+}

@@ -121,10 +121,32 @@ final class Corrections {
               x -> x[0].equals("") && x[1] instanceof String part && !part.isEmpty() ? -1L : null),
           new Correction(2, "split", 3, _ -> true, Corrections::splitWithoutLimit));
 
+  /** Release 0.1.0 limited only the instructions of a pattern. */
+  private static final Correction ACCEPTED_PATTERN =
+      new Correction(
+          0,
+          "matches",
+          2,
+          site -> site.isStringLiteral(1, _ -> true),
+          x -> Regexes.getPattern((String) x[1], true).matcher((String) x[0]).find());
+
   private Corrections() {}
+
+  /**
+   * Exempts the literal patterns of a view of release 0.1.0 from the limits on work of later
+   * releases.
+   */
+  static CelAbstractSyntaxTree bindAcceptedPatterns(CelAbstractSyntaxTree ast) {
+    return bindCalls(ast, Dialects.FIRST, List.of(ACCEPTED_PATTERN)).ast();
+  }
 
   /** Binds the corrections of {@code dialect} and earlier ones to their call sites. */
   static Result bindCalls(CelAbstractSyntaxTree ast, int dialect) {
+    return bindCalls(ast, dialect, ALL);
+  }
+
+  private static Result bindCalls(
+      CelAbstractSyntaxTree ast, int dialect, List<Correction> corrections) {
     Map<Long, CelReference> references = new HashMap<>();
     Map<Long, CelType> types = new HashMap<>();
     int usedDialect = Dialects.FIRST;
@@ -141,7 +163,7 @@ final class Corrections {
         continue;
       }
       CallSite site = CallSite.of(ast, node, loopVariables);
-      for (Correction correction : ALL) {
+      for (Correction correction : corrections) {
         if (correction.dialect() <= dialect
             && correction.function().equals(expr.call().function())
             && correction.operandCount() == site.operands().size()
@@ -164,7 +186,9 @@ final class Corrections {
 
   /** Returns the implementations, which pass the operands that they do not handle to library. */
   static List<CelFunctionBinding> createBindings(CelRuntime library) {
-    return ALL.stream().map(correction -> createBinding(correction, library)).toList();
+    return Stream.concat(ALL.stream(), Stream.of(ACCEPTED_PATTERN))
+        .map(correction -> createBinding(correction, library))
+        .toList();
   }
 
   @SuppressWarnings("Immutable") // Corrections and programs have no mutable state.

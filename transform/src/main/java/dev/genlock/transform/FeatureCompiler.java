@@ -34,7 +34,10 @@ final class FeatureCompiler {
   private FeatureCompiler() {}
 
   static FeatureProgram compile(
-      SourceDefinition source, RowLayout layout, FeatureDefinition feature) {
+      SourceDefinition source,
+      RowLayout layout,
+      FeatureDefinition feature,
+      boolean isFromRelease1) {
     // The fingerprint covers only the canonical text, so the values must depend on nothing else.
     FeatureDefinition canonical =
         feature.expression() == null
@@ -44,6 +47,9 @@ final class FeatureCompiler {
         check(source, canonical, feature.getEffectiveDialect(), Integer.MAX_VALUE);
     if (expression == null) {
       return new FeatureProgram.Copy(source.findColumnIndex(feature.toCanonicalExpression()));
+    }
+    if (isFromRelease1) {
+      expression = expression.withAst(Corrections.bindAcceptedPatterns(expression.ast()));
     }
     long[] code = PrimitiveCompiler.compile(expression, layout, feature.type());
     return code == null

@@ -40,7 +40,7 @@ final class RegexScanner {
 
   RegexScanner(String regex) {
     this.regex = regex;
-    while (regex.length() <= MAX_LENGTH && index < regex.length() && size <= MAX_SIZE) {
+    while (index < regex.length() && fitsInCache()) {
       scanToken();
     }
   }
@@ -50,6 +50,15 @@ final class RegexScanner {
         && size <= MAX_SIZE
         && unicodeClassCount <= MAX_UNICODE_CLASS_COUNT
         && !foldsForever;
+  }
+
+  /** Like {@link #isSafeToCompile}, but limits only the memory, not the time. */
+  boolean isPossibleToCompile() {
+    return fitsInCache() && !foldsForever;
+  }
+
+  private boolean fitsInCache() {
+    return size < Regexes.MAX_CACHE_WEIGHT && getWeight() < Regexes.MAX_CACHE_WEIGHT;
   }
 
   /** Returns the number of atoms and operators after repetitions are expanded. */

@@ -16,12 +16,12 @@ final class Regexes {
   static final int MAX_PROGRAM_SIZE = 1000;
 
   /** About 12 MiB. A cache, and not each view, holds the patterns, so that this is their bound. */
-  private static final int MAX_CACHE_WEIGHT = 65_536;
+  static final int MAX_CACHE_WEIGHT = 65_536;
 
   private static final int ENTRY_WEIGHT = 8;
 
   /** {@code outcome} is the {@link Pattern}, or else the reason why there is none. */
-  private record Entry(Object outcome, int weight) {}
+  private record Entry(Object outcome, int weight, boolean isWithinLimits) {}
 
   private static final Cache<String, Entry> CACHE =
       CacheBuilder.newBuilder()
@@ -34,13 +34,20 @@ final class Regexes {
 
   /** Returns the compiled {@code regex}, or throws INVALID_ARGUMENT. */
   static Pattern getPattern(String regex) {
+    return getPattern(regex, false);
+  }
+
+  /** Limits only the pattern's memory if {@code hasUnlimitedSteps}. */
+  static Pattern getPattern(String regex, boolean hasUnlimitedSteps) {
     Entry entry = CACHE.getIfPresent(regex);
-    if (entry == null) {
+    if (entry == null || !(hasUnlimitedSteps || entry.isWithinLimits())) {
       RegexScanner scanner = new RegexScanner(regex);
-      if (!scanner.isSafeToCompile()) {
+      if (!(hasUnlimitedSteps ? scanner.isPossibleToCompile() : scanner.isSafeToCompile())) {
         throw createError(regex, "it is too complex to compile");
       }
-      entry = new Entry(compilePattern(regex), ENTRY_WEIGHT + scanner.getWeight());
+      entry =
+          new Entry(
+              compilePattern(regex), ENTRY_WEIGHT + scanner.getWeight(), scanner.isSafeToCompile());
       CACHE.put(regex, entry);
     }
     if (entry.outcome() instanceof Pattern pattern) {

@@ -105,7 +105,8 @@ public final class ViewTransform {
     List<FeatureProgram> programs = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
       try {
-        programs.add(FeatureCompiler.compile(view.source(), sourceLayout, feature));
+        programs.add(
+            FeatureCompiler.compile(view.source(), sourceLayout, feature, hasUnlimitedSteps));
       } catch (GenlockException e) {
         throw e.withContext("view " + view.name() + ", feature " + feature.name());
       }

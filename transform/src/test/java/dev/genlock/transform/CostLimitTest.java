@@ -91,7 +91,6 @@ class CostLimitTest {
   }
 
   @Test
-  @ExpectedToFail("upgrade-applies-regex-limits")
   void onlyAGenerationOfRelease1KeepsALiteralPatternAboveTheLimits() {
     String pattern =
         IntStream.range(10, 90)
@@ -107,6 +106,10 @@ class CostLimitTest {
     assertThat(evaluateColumn(compileWithUnlimitedSteps(feature), row)).isEqualTo("true");
     assertThat(evaluate(feature, row)).isEqualTo(ERROR);
     assertThat(evaluateColumn(compileWithUnlimitedSteps(columnFeature), row)).isEqualTo(ERROR);
+    FeatureDefinition hugeFeature =
+        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches('((a{1000}){1000}){1000}')")
+            .withDialect(1);
+    assertThat(evaluateColumn(compileWithUnlimitedSteps(hugeFeature), row)).isEqualTo(ERROR);
   }
 
   private static StoredColumn compileWithUnlimitedSteps(FeatureDefinition feature) {

@@ -44,7 +44,7 @@ class PrimitiveCompilerTest {
       String text = "true ? (%s) : null".formatted(generator.generateExpression(type, 3));
       FeatureDefinition feature =
           FeatureDefinition.of("f", type, text).withDialect(1 + i % Dialects.LATEST);
-      FeatureProgram fast = FeatureCompiler.compile(SOURCE, layout, feature);
+      FeatureProgram fast = FeatureCompiler.compile(SOURCE, layout, feature, false);
       assertInstanceOf(FeatureProgram.Primitive.class, fast, text);
       FeatureProgram reference =
           FeatureCompiler.compileForInterpreter(

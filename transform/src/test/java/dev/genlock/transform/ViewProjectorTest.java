@@ -129,7 +129,8 @@ class ViewProjectorTest {
     List<FeatureProgram> programs = new ArrayList<>();
     List<FeatureProgram> interpreted = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
-      programs.add(FeatureCompiler.compile(view.source(), transform.getSourceLayout(), feature));
+      programs.add(
+          FeatureCompiler.compile(view.source(), transform.getSourceLayout(), feature, false));
       interpreted.add(
           programs.getLast() instanceof FeatureProgram.Primitive
               ? FeatureCompiler.compileForInterpreter(
