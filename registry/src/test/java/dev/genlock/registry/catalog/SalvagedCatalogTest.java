@@ -303,6 +303,28 @@ class SalvagedCatalogTest extends RestoreFixture {
         .isEqualTo(host.lastStatusRequest.generations().getLast().olderFloorMicros());
   }
 
+  @Test
+  void viewsOfACatalogOfRelease1KeepUnlimitedSteps() {
+    CatalogFixture upgraded = new CatalogFixture() {};
+    upgraded.host.resetImage(ClusterVersion.UNVERSIONED);
+    upgraded.apply(formatSource(SETTINGS) + formatView("prep", 1, "never"));
+    SalvagedCatalog catalog =
+        SalvagedCatalog.fromState(
+            "cluster",
+            Timestamps.toMicros(upgraded.getNow()),
+            upgraded.host.getImage(),
+            upgraded.host.catalog.getStateMachine(),
+            _ -> true);
+    upgraded.host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    ClusterLayout layout = ClusterLayout.fromImage(upgraded.host.getImage());
+
+    restoreCatalog(
+        target,
+        catalog.exportCatalog(layout, Map.of(), List.of(), upgraded.getNow()).reply().catalog());
+
+    assertThat(target.findView("prep", 1).hasUnlimitedSteps()).isTrue();
+  }
+
   private void assertRemovedRowsCloseGate(byte[] catalog) {
     retireViews();
     apply(formatSource(SETTINGS + ", retention: 1h"));

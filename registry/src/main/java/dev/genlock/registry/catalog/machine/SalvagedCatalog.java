@@ -172,6 +172,13 @@ public final class SalvagedCatalog {
     if (version2ErasureIds != null) {
       // A backup's image has no cluster version.
       editor.image.raiseClusterVersion(ClusterVersion.RELEASE_0_3);
+      if (catalog.image().clusterVersion() == ClusterVersion.UNVERSIONED) {
+        catalog
+            .image()
+            .views()
+            .values()
+            .forEach(view -> editor.image.views.put(view.withUnlimitedSteps()));
+      }
       StateConverter.convertState(editor);
     }
     List<String> changes =
