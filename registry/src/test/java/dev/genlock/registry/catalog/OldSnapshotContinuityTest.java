@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export that was loaded before brings no missing record, so it opens no closed gate. */
 class OldSnapshotContinuityTest extends DataVersionFixture {
@@ -51,6 +52,18 @@ class OldSnapshotContinuityTest extends DataVersionFixture {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("reloaded-export-opens-gate")
+  void reloadingAnExportDoesNotShortenASilence() {
+    reloadingAnExportOpensNoGateThatWasClosedUnderTheNewest(1297);
+  }
+
+  @Test
+  @ExpectedToFail("reloaded-export-opens-gate")
+  void reloadingAnExportDoesNotShortenASilenceThatContainsALoad() {
+    reloadingAnExportOpensNoGateThatWasClosedUnderTheNewest(1391);
   }
 
   private void writeRow(int streamKind, Instant eventTime) {
