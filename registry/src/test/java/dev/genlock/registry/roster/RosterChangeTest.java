@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RosterChangeTest {
   private static final List<String> ALL = List.of("n0", "n1", "n2");
@@ -157,6 +158,23 @@ class RosterChangeTest {
     propose("n2", List.of("n2"), List.of("n2"), List.of("n2"));
     propose("n2", List.of("n2", "n3"), List.of("n2", "n3"), List.of("n2", "n3"));
     assertThat(getRoster().durable()).containsExactly("n2", "n3");
+  }
+
+  @Test
+  @ExpectedToFail("repeated-recover-discards-survivor")
+  void repeatedRecoveryWaitsForTheNodeOfTheOnlyReplica() {
+    kill("n0", "n1", "n2");
+    restart("n2", "disk-n2");
+    forceRecovery();
+    kill("n2");
+    restart("n1", "empty-n1");
+
+    assertThatThrownBy(this::forceRecovery).hasMessageContaining("node n2, which is down");
+    assertThat(getRoster().voters()).containsExactly(new Roster.Voter("n2", "disk-n2"));
+
+    restart("n2", "empty-n2");
+    forceRecovery();
+    assertThat(getRoster().voters()).doesNotContain(new Roster.Voter("n2", "disk-n2"));
   }
 
   @Test
