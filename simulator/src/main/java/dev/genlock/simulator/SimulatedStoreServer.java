@@ -171,7 +171,7 @@ final class SimulatedStoreServer implements Server {
               onSaved -> {
                 ClusterImage image = node.getImage();
                 loop.schedule(
-                    cluster.shape.maxSyncNanos(),
+                    getDisk().getRemainingStallNanos() + cluster.shape.maxSyncNanos(),
                     () -> {
                       savedImage = image;
                       onSaved.run();

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A salvage reads the saved layout, so a change must not take effect before a node has saved it.
@@ -65,6 +66,30 @@ class SavedLayoutTest extends SourceClusterFixture {
     runUntil(() -> !listCommitCounts().equals(commitCounts));
 
     assertThat(findNewestSavedImage().sources()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("unsaved-layout-hides-hung-disk")
+  void nodeThatCannotSaveTheLayoutIsExcluded() {
+    startCluster(4);
+    callAdmin(new AdminRequest.RetireView("orders_view", 1, true));
+    runForMillis(10_000);
+    getStore(1).getDisk().stall(CUT_NANOS);
+
+    callAdmin(
+        new AdminRequest.Apply(
+            List.of(
+                new AdminRequest.DefinitionFile(
+                    "a.yaml",
+                    """
+      entities: [{name: customer, key: id, type: int64}]
+      sources:
+        - {name: orders, entities: [customer], timestamp_field: time, initial_load: none,
+           max_lag: never, retention: 30d, columns: [{name: text, type: string}]}
+      """))));
+    runForMillis(5000);
+
+    assertThat(cluster.getImage().isLive("store-1")).isFalse();
   }
 
   private List<Double> listCommitCounts() {

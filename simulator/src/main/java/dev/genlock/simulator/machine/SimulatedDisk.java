@@ -114,7 +114,7 @@ public final class SimulatedDisk {
   }
 
   private long drawDelayNanos() {
-    return Math.max(0, stalledUntilNanos - scheduler.getNowNanos())
+    return getRemainingStallNanos()
         + extraSyncNanos
         + random.nextLong(maxSyncNanos / 10, maxSyncNanos);
   }
@@ -371,5 +371,9 @@ public final class SimulatedDisk {
             shardId, new ShardState(checkpoint, shard.entries.tailMap(checkpoint.index + 1)));
       }
     }
+  }
+
+  public long getRemainingStallNanos() {
+    return Math.max(0, stalledUntilNanos - scheduler.getNowNanos());
   }
 }
