@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A salvage reads the saved layout, so a change must not take effect before a node has saved it.
@@ -69,7 +68,6 @@ class SavedLayoutTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("unsaved-layout-hides-hung-disk")
   void nodeThatCannotSaveTheLayoutIsExcluded() {
     startCluster(4);
     callAdmin(new AdminRequest.RetireView("orders_view", 1, true));

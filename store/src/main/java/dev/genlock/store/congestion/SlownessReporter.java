@@ -5,6 +5,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.SlowCause;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.SavedLayout;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.ReplicaContext;
@@ -34,6 +35,8 @@ public final class SlownessReporter {
   private long tickCount;
   private long lastTickNanos;
   private long loopDelayNanos;
+  private long savedLayoutEpoch;
+  private long layoutWaitNanos;
 
   public SlownessReporter(
       EventLoop loop, RegistrySession session, ReplicaSet replicas, PeerLinks links) {
@@ -53,11 +56,17 @@ public final class SlownessReporter {
   public void tick() {
     long nowNanos = loop.getNanoTime();
     loopDelayNanos = Math.max(loopDelayNanos, nowNanos - lastTickNanos - ReplicaContext.TICK_NANOS);
+    SavedLayout layout = session.getSavedLayout();
+    layoutWaitNanos =
+        layout.isSaving() && layout.getSavedEpoch() == savedLayoutEpoch
+            ? layoutWaitNanos + nowNanos - lastTickNanos
+            : 0;
+    savedLayoutEpoch = layout.getSavedEpoch();
     lastTickNanos = nowNanos;
     String selfId = session.getSelf().nodeId();
     if (++tickCount % TICKS_PER_INTERVAL == 0) {
       delayNanosByCause =
-          detector.endInterval(replicas.takeMinSyncNanos(), loopDelayNanos, replicas.hasJoiner());
+          detector.endInterval(takeSyncNanos(), loopDelayNanos, replicas.hasJoiner());
       loopDelayNanos = 0;
       delayNanosByCause.forEach(
           (cause, nanos) -> session.send(new NodeMessage.SlowNode(selfId, cause, nanos / 1000)));
@@ -69,6 +78,15 @@ public final class SlownessReporter {
       PeerLinks.listFollowingPeers(session.getImage(), selfId, PROBED_PEER_COUNT)
           .forEach(nodeId -> links.send(nodeId, new Ping()));
     }
+  }
+
+  /** A primary appends nothing while it waits for the layout, so that wait is the only sample. */
+  private long takeSyncNanos() {
+    long syncNanos = replicas.takeMinSyncNanos();
+    return syncNanos == SlownessDetector.NO_SAMPLE
+            && layoutWaitNanos > 2 * ReplicaContext.TICK_NANOS
+        ? layoutWaitNanos
+        : syncNanos;
   }
 
   private void reportSlowLink(String selfId) {

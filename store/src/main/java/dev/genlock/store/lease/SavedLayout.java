@@ -30,6 +30,14 @@ public final class SavedLayout {
     return savedEpoch >= epoch;
   }
 
+  public long getSavedEpoch() {
+    return savedEpoch;
+  }
+
+  public boolean isSaving() {
+    return requestedEpoch > savedEpoch;
+  }
+
   /** {@code epoch} must not be above that of the present image. */
   public void runWhenSaved(long epoch, Runnable action) {
     if (savedEpoch >= epoch) {
