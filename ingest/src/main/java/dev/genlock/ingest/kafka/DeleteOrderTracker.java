@@ -25,10 +25,10 @@ final class DeleteOrderTracker {
   private static final long MICROS_PER_MILLI = 1000;
 
   /** Approximates the heap that the map takes for each key. */
-  private static final int ENTRY_BYTES = 180;
+  private static final int ENTRY_BYTES = 200;
 
   /**
-   * The record of a key that wins so far.
+   * The record of a key and millisecond that wins so far.
    *
    * @param statedMicros the created time before it was raised, or the minimum for a delete
    * @param isOrdered whether it is a delete, or follows one of its millisecond
@@ -65,7 +65,9 @@ final class DeleteOrderTracker {
     }
   }
 
-  private final SequencedMap<ByteBuffer, Winner> winners = new LinkedHashMap<>();
+  private record CacheKey(ByteBuffer key, long millisecondMicros) {}
+
+  private final SequencedMap<CacheKey, Winner> winners = new LinkedHashMap<>();
   private final int maxByteCount;
   private final TimeBound fractionalEventTimes;
   private final TimeBound deleteTimes;
@@ -119,7 +121,8 @@ final class DeleteOrderTracker {
   }
 
   private Winner orderRow(DecodedRow row, @Nullable StoredTimes stored) {
-    Winner cached = winners.get(row.key());
+    CacheKey cacheKey = new CacheKey(row.key(), roundDown(row.getEventMicros()));
+    Winner cached = winners.get(cacheKey);
     Winner previous = findPredecessor(row, cached, stored);
     long eventMicros = row.getEventMicros();
     long statedMicros = row.getCreatedMicros();
@@ -142,7 +145,7 @@ final class DeleteOrderTracker {
     if (next.supersedesRecord(cached)
         && (cached != null || next.isOrdered() || eventMicros != roundDown(eventMicros))) {
       raiseBounds(next, false);
-      if (winners.putLast(row.key(), next) == null) {
+      if (winners.putLast(cacheKey, next) == null) {
         byteCount += row.key().capacity() + ENTRY_BYTES;
       }
     }
@@ -171,8 +174,8 @@ final class DeleteOrderTracker {
 
   private void evictEntries() {
     while (byteCount > maxByteCount) {
-      Map.Entry<ByteBuffer, Winner> eldest = winners.pollFirstEntry();
-      byteCount -= eldest.getKey().capacity() + ENTRY_BYTES;
+      Map.Entry<CacheKey, Winner> eldest = winners.pollFirstEntry();
+      byteCount -= eldest.getKey().key().capacity() + ENTRY_BYTES;
       raiseBounds(eldest.getValue(), true);
     }
   }

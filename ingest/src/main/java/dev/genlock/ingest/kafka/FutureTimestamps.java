@@ -27,14 +27,22 @@ final class FutureTimestamps {
 
   private final NavigableMap<Long, Range> rangesByFirstOffset = new TreeMap<>();
 
-  FutureTimestamps(List<CreatedTimeBase> savedBases) {
-    for (CheckpointMarker time :
-        CheckpointMarker.decodeMarkers(savedBases, Kind.FUTURE_TIMESTAMP)) {
+  /** The lowest bit of the values of this field's markers. */
+  private final int fieldBit;
+
+  /** Each of a record's times has its own ranges. */
+  enum Field {
+    RECORD_TIMESTAMP,
+    CREATED_TIME
+  }
+
+  FutureTimestamps(Field field, List<CreatedTimeBase> savedBases) {
+    fieldBit = field == Field.CREATED_TIME ? 1 : 0;
+    for (CheckpointMarker time : decodeMarkers(savedBases, Kind.FUTURE_TIMESTAMP)) {
       rangesByFirstOffset.merge(
           time.offset(), new Range(time.offset(), time.value(), time.value()), Range::mergeRange);
     }
-    for (CheckpointMarker end :
-        CheckpointMarker.decodeMarkers(savedBases, Kind.LAST_FUTURE_OFFSET)) {
+    for (CheckpointMarker end : decodeMarkers(savedBases, Kind.LAST_FUTURE_OFFSET)) {
       rangesByFirstOffset.computeIfPresent(
           end.offset(),
           (_, range) ->
@@ -76,16 +84,26 @@ final class FutureTimestamps {
     List<CheckpointMarker> markers = new ArrayList<>();
     rangesByFirstOffset.forEach(
         (offset, range) -> {
-          markers.add(
-              new CheckpointMarker(Kind.FUTURE_TIMESTAMP, partition, offset, range.minMillis()));
+          markers.add(createMarker(Kind.FUTURE_TIMESTAMP, partition, offset, range.minMillis()));
           if (range.lastOffset() > offset || range.maxMillis() > range.minMillis()) {
+            markers.add(createMarker(Kind.FUTURE_TIMESTAMP, partition, offset, range.maxMillis()));
             markers.add(
-                new CheckpointMarker(Kind.FUTURE_TIMESTAMP, partition, offset, range.maxMillis()));
-            markers.add(
-                new CheckpointMarker(
-                    Kind.LAST_FUTURE_OFFSET, partition, offset, range.lastOffset()));
+                createMarker(Kind.LAST_FUTURE_OFFSET, partition, offset, range.lastOffset()));
           }
         });
     return markers;
+  }
+
+  private CheckpointMarker createMarker(Kind kind, String partition, long offset, long value) {
+    return new CheckpointMarker(kind, partition, offset, 2 * value + fieldBit);
+  }
+
+  private List<CheckpointMarker> decodeMarkers(List<CreatedTimeBase> savedBases, Kind kind) {
+    return CheckpointMarker.decodeMarkers(savedBases, kind).stream()
+        .filter(saved -> saved.value() % 2 == fieldBit)
+        .map(
+            saved ->
+                new CheckpointMarker(kind, saved.partition(), saved.offset(), saved.value() / 2))
+        .toList();
   }
 }

@@ -25,6 +25,7 @@ final class PartitionCursor {
   private final String name;
   private final NavigableMap<Long, Long> laterBases = new TreeMap<>();
   private final FutureTimestamps futureTimestamps;
+  private final FutureTimestamps futureCreatedTimes;
   private long nextOffset;
   private long baseMicros;
   private long previousTimestampMicros;
@@ -49,7 +50,8 @@ final class PartitionCursor {
             .mapToLong(CheckpointMarker::value)
             .min()
             .orElse(UNKNOWN_EPOCH);
-    futureTimestamps = new FutureTimestamps(savedBases);
+    futureTimestamps = new FutureTimestamps(FutureTimestamps.Field.RECORD_TIMESTAMP, savedBases);
+    futureCreatedTimes = new FutureTimestamps(FutureTimestamps.Field.CREATED_TIME, savedBases);
     savedBases.stream()
         .filter(base -> !CheckpointMarker.isMarker(base))
         .forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
@@ -86,9 +88,13 @@ final class PartitionCursor {
     passOverEndOffset = offset;
   }
 
+  boolean mayPassOver(long offset) {
+    return offset < passOverEndOffset;
+  }
+
   /** Passes over the record at {@code offset}, unless it follows the start or the first row. */
   boolean tryPassOver(long offset) {
-    if (offset >= passOverEndOffset) {
+    if (!mayPassOver(offset)) {
       return false;
     }
     startOffset = offset + 1;
@@ -137,6 +143,7 @@ final class PartitionCursor {
 
   List<CheckpointMarker> getMarkers() {
     List<CheckpointMarker> markers = new ArrayList<>(futureTimestamps.getMarkers(name));
+    markers.addAll(futureCreatedTimes.getMarkers(name));
     if (firstStart != null && firstStart.offset() > nextOffset) {
       markers.add(firstStart);
     }
@@ -186,7 +193,7 @@ final class PartitionCursor {
   /** Like {@link #assignCreatedMicros}, but before the next offset it gives an upper bound. */
   long computeCreatedMicros(long offset, long timestampMillis, long maxCreatedMicros) {
     long timestampMicros = convertToMicros(timestampMillis);
-    if (!tryAcceptTime(offset, timestampMicros, maxCreatedMicros)) {
+    if (!tryAcceptTime(futureTimestamps, offset, timestampMicros, maxCreatedMicros)) {
       return Math.max(timestampMicros, maxCreatedMicros + 1);
     }
     return getOffsetMicros(offset);
@@ -197,13 +204,18 @@ final class PartitionCursor {
     return baseMicros + offset;
   }
 
+  boolean tryAcceptCreatedTime(long offset, long createdMicros, long maxCreatedMicros) {
+    return tryAcceptTime(futureCreatedTimes, offset, createdMicros, maxCreatedMicros);
+  }
+
   /** Raises the base to a record's time, unless that is too far ahead or was at an earlier read. */
-  boolean tryAcceptTime(long offset, long timeMicros, long maxCreatedMicros) {
+  private boolean tryAcceptTime(
+      FutureTimestamps rejected, long offset, long timeMicros, long maxCreatedMicros) {
     long timeMillis = timeMicros / MICROS_PER_MILLI;
-    if (futureTimestamps.containsRecord(offset, timeMillis)) {
+    if (rejected.containsRecord(offset, timeMillis)) {
       return false;
     } else if (timeMicros > maxCreatedMicros) {
-      futureTimestamps.addRecord(
+      rejected.addRecord(
           offset, timeMillis, getOffsetMicros(Math.max(offset, endOffset)) / MICROS_PER_MILLI);
       return false;
     }

@@ -165,8 +165,11 @@ final class RecordDecoder {
     if (fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null) {
       kind = DecodedRow.Kind.ROW_WITH_CREATED_TIME;
       clusterMicros = clock.awaitClusterMicros(statedMicros);
-      if (!cursor.tryAcceptTime(
-          record.offset(), statedMicros, computeMaxTimeMicros(clusterMicros))) {
+      // Release 0.2.0 did not raise the base, and a passed-over row cannot follow a raised delete.
+      boolean raisesBase = !RowHeader.isTombstone(row, 0) || !cursor.mayPassOver(record.offset());
+      if (raisesBase
+          && !cursor.tryAcceptCreatedTime(
+              record.offset(), statedMicros, computeMaxTimeMicros(clusterMicros))) {
         statedMicros = Long.MAX_VALUE;
       }
     }

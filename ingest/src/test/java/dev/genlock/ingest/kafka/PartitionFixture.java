@@ -140,6 +140,15 @@ final class PartitionFixture {
                     new CheckpointMarker(kind, "p", checkpointOffset, value).encodeBase()));
   }
 
+  /** Leaves what release 0.2.0 saved. */
+  void removeCheckpointMarkers() {
+    checkpointBases.removeIf(CheckpointMarker::isMarker);
+  }
+
+  void removeStoredRow(String key) {
+    storedRows.remove(encodeKey(key));
+  }
+
   void startNewWriter(int offset) {
     otherWriterBases.addAll(checkpointBases);
     checkpointBases.clear();

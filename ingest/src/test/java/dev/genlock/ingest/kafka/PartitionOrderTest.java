@@ -50,7 +50,7 @@ class PartitionOrderTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-delete-misorders-rows")
+  @ExpectedToFail("forgotten-delete-misorders-rows, compacted-reinsert-loses-to-raised-row")
   void secondRowAfterAForgottenDeleteSupersedesTheFirst() {
     PartitionFixture partition = new PartitionFixture(true);
 
@@ -62,6 +62,34 @@ class PartitionOrderTest {
         new LogRecord("a", MILLIS, MICROS, MICROS + 200));
 
     assertThat(partition.readValues()).containsEntry("a", 3L);
+  }
+
+  /** A correction has replaced the first row, or an earlier process has rejected it. */
+  @Test
+  void laterRowThatTheStoreLacksHidesNoDelete() {
+    PartitionFixture partition = new PartitionFixture(false);
+    partition.getLog().add(new LogRecord("a", MILLIS, MICROS + 240_000_300, null));
+    partition.getLog().add(new LogRecord("a", MILLIS, MICROS + 400, null));
+    partition.getLog().add(new LogRecord("a", MILLIS, null, null));
+    partition.copyBatch(1);
+    partition.removeStoredRow("a");
+
+    partition.copyBatch(2);
+
+    assertThat(partition.readValues()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("old-checkpoint-loses-delete")
+  void deleteSupersedesARowBeforeACheckpointWithoutMarkers() {
+    PartitionFixture partition = new PartitionFixture(true);
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, MICROS + 400, null));
+    partition.removeCheckpointMarkers();
+    partition.restartNode();
+
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, null, null));
+
+    assertThat(partition.readValues()).isEmpty();
   }
 
   private static void copyWithRestarts(PartitionFixture partition, LogRecord... records) {

@@ -145,6 +145,36 @@ class RecordDecoderTest {
     assertThat(decoder.parseRecord(createRecord("b", null))).containsEntry("id", "b");
   }
 
+  @Test
+  void rangeOfFutureTimestampsRejectsNoCreatedTime() {
+    PartitionCursor cursor = new PartitionCursor("p", 0, List.of());
+    cursor.assignCreatedMicros(0, NOW_MICROS / 1000, NOW_MICROS - 1);
+
+    assertThat(decodeCurrentRow(cursor, false).getCreatedMicros()).isEqualTo(NOW_MICROS);
+  }
+
+  /** The next delete would otherwise supersede a row of release 0.2.0 that is passed over. */
+  @Test
+  void flaggedDeleteAmongPassedOverRecordsRaisesNoCreatedTime() {
+    PartitionCursor cursor = new PartitionCursor("p", 0, List.of());
+    cursor.setStartOffset(3);
+
+    decodeCurrentRow(cursor, true);
+
+    assertThat(cursor.assignCreatedMicros(1, 1000, 2 * NOW_MICROS)).isEqualTo(1_000_000);
+  }
+
+  private DecodedRow decodeCurrentRow(PartitionCursor cursor, boolean isDelete) {
+    String time = Timestamps.format(NOW_MICROS);
+    ConsumerRecord<byte[], byte[]> record =
+        createRecord(
+            "a",
+            Map.of(
+                "id", "a", "time", time, "_created_time", time, "orders", 1, "_delete", isDelete));
+    RecordDecoder decoder = createDecoder();
+    return decoder.decodeRow(record, decoder.parseRecord(record), cursor, 0, NOW_MICROS);
+  }
+
   private RecordDecoder createDecoder() {
     SourceDefinition definition =
         new SourceDefinition(
