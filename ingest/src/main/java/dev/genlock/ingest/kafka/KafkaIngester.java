@@ -36,6 +36,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -253,6 +254,9 @@ public final class KafkaIngester implements AutoCloseable {
               .mapToLong(end -> end.getValue() - positions.getOrDefault(end.getKey(), 0L))
               .sum();
       brokerReachable = true;
+    } catch (FencedLeaderEpochException error) {
+      // The brokers answered, so a change of leader does not affect readiness.
+      LOG.warn("Discarded the offsets of topic {}: {}", settings.topic(), error.getMessage());
     } catch (RetriableException error) {
       brokerReachable = false;
       LOG.warn("Cannot get the offsets of topic {}: {}", settings.topic(), error.getMessage());

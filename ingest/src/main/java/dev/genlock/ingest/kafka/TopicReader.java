@@ -330,7 +330,9 @@ final class TopicReader implements AutoCloseable {
             .flatMap(cursor -> cursor.getMarkers().stream())
             .collect(
                 Collectors.partitioningBy(
-                    marker -> marker.kind() == CheckpointMarker.Kind.FUTURE_TIMESTAMP));
+                    marker ->
+                        marker.kind() == CheckpointMarker.Kind.FUTURE_TIMESTAMP
+                            || marker.kind() == CheckpointMarker.Kind.LAST_FUTURE_OFFSET));
     return Stream.concat(
             markers.getOrDefault(false, List.of()).stream(),
             markers.getOrDefault(true, List.of()).stream().limit(MAX_FUTURE_TIMESTAMP_COUNT))
