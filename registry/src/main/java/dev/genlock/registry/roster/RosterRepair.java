@@ -2,6 +2,7 @@ package dev.genlock.registry.roster;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
@@ -133,6 +134,16 @@ public final class RosterRepair {
                           .map(Roster.Voter::nodeId)
                           .filter(id -> !id.equals(roster.primary()))
                           .toList()));
+    }
+    if (editor.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        && roster.forcedRecoveryEpoch() != 0
+        && roster.voters().size() == 1
+        && !health.isLive(roster.primary())) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          ("shard %d was already recovered, and its only replica is on node %s, which is down. Another recovery would discard that replica."
+                  + " Start the node. If its disk is lost, start it with an empty directory and repeat the command")
+              .formatted(shardId, roster.primary()));
     }
     List<String> survivors = new ArrayList<>();
     if (process != null) {

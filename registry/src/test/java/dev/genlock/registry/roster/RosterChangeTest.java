@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RosterChangeTest {
   private static final List<String> ALL = List.of("n0", "n1", "n2");
@@ -161,7 +160,6 @@ class RosterChangeTest {
   }
 
   @Test
-  @ExpectedToFail("repeated-recover-discards-survivor")
   void repeatedRecoveryWaitsForTheNodeOfTheOnlyReplica() {
     kill("n0", "n1", "n2");
     restart("n2", "disk-n2");
