@@ -12,4 +12,4 @@
 
 **Cost.** Such a shard serves keys that the missed load deleted. The printed row count includes a key twice if the shard had staged it too.
 
-**Not covered.** A salvage reads no archives, so a replica that missed a `source rollback` lacks the restored rows. If its version has expired from the layout, an undone load's rows are kept.
+**Not covered.** If a replica's version has expired from the layout, an undone load's rows are kept.

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Store nodes 1 and 4 share a zone, so each shard has a replica on only one of them. */
 class SalvageRollbackEndToEndTest {
@@ -25,7 +24,6 @@ class SalvageRollbackEndToEndTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("salvage-omits-archives-after-missed-rollback")
   void replicaThatMissedARollbackSuppliesItsArchivedRows() throws IOException {
     try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort().withStoreNodeCount(4))) {
       LocalCluster processes = cluster.getProcesses();

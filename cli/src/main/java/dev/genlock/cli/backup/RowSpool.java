@@ -5,14 +5,17 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowOrder;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.launcher.cluster.Directories;
+import dev.genlock.store.state.MergeInput;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.state.VersionScan;
 import dev.genlock.store.table.Table;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -25,9 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Regroups the rows of shards by source and data version, in temporary files. Shards switch to a
@@ -40,82 +42,89 @@ final class RowSpool implements AutoCloseable {
   private final Map<Integer, Integer> versionIdsBySourceId = new TreeMap<>();
   private final Map<Path, Integer> blockCounts = new HashMap<>();
   private final Set<Integer> incompleteShardIds;
-
-  /** The versions that incomplete shards serve, by source id. */
-  private final Map<Integer, Set<Integer>> incompleteVersionIds = new HashMap<>();
+  private final Map<Integer, SourceGeneration> sources;
 
   /** The shards {@code incompleteShardIds} may lack acknowledged writes, and so a whole version. */
-  RowSpool(Path parent, List<Integer> incompleteShardIds) throws IOException {
+  RowSpool(Path parent, Map<Integer, SourceGeneration> sources, List<Integer> incompleteShardIds)
+      throws IOException {
+    this.sources = sources;
     this.incompleteShardIds = Set.copyOf(incompleteShardIds);
     directory = Files.createDirectory(parent.resolve("spool"));
   }
 
+  /** Returns a temporary directory, which {@link #close} deletes. */
+  Path getDirectory() {
+    return directory;
+  }
+
   void addShard(ShardState shard) {
-    for (ShardTable source : shard.getSources()) {
-      versionIdsBySourceId.merge(source.getId(), source.getVersionId(), Math::max);
-      Path file = getFile(source.getId(), source.getVersionId());
-      if (incompleteShardIds.contains(shard.getShardId())) {
-        file = getIncompleteFile(source.getId(), source.getVersionId());
-        incompleteVersionIds
-            .computeIfAbsent(source.getId(), _ -> new TreeSet<>())
-            .add(source.getVersionId());
+    for (ShardTable table : shard.getSources()) {
+      int sourceId = table.getId();
+      versionIdsBySourceId.merge(sourceId, table.getVersionId(), Math::max);
+      addVersion(shard, sourceId, table.getVersionId());
+      if (table.findStagedRows() != null) {
+        addVersion(shard, sourceId, table.getStagedVersionId());
       }
-      addRows(source.getId(), file, source.getRows());
-      Table stagedRows = source.findStagedRows();
-      if (stagedRows != null) {
-        addRows(source.getId(), getFile(source.getId(), source.getStagedVersionId()), stagedRows);
+      SourceGeneration source = sources.get(sourceId);
+      if (source != null && incompleteShardIds.contains(shard.getShardId())) {
+        versionIdsBySourceId.merge(sourceId, source.getServedVersion().tableId(), Math::max);
+        source.dataVersions().stream()
+            .filter(version -> version.tableId() > table.getVersionId())
+            .forEach(version -> addMissedVersion(shard, source, table, version));
       }
     }
   }
 
-  /** Returns the newest data version that any shard serves, by source id. Table ids only grow. */
+  private void addVersion(ShardState shard, int sourceId, int versionId) {
+    addRows(sourceId, versionId, new VersionScan(shard, sourceId, versionId), _ -> true);
+  }
+
+  /** Adds the older rows that the shard supplies if {@code missed} is saved. */
+  private void addMissedVersion(
+      ShardState shard, SourceGeneration source, ShardTable table, DataVersion missed) {
+    for (MergeInput input :
+        MergeInput.listInputs(shard, source, table.getVersionId(), missed.tableId())) {
+      addRows(
+          source.id(),
+          missed.tableId(),
+          input.scan(),
+          row -> input.includesRow(row) && !isRevoked(row, missed, table.getRows()));
+    }
+  }
+
+  /** Returns whether a correction in {@code servedRows} has replaced a written row. */
+  private static boolean isRevoked(RowBlockReader row, DataVersion missed, Table servedRows) {
+    byte[] bytes = row.getBuffer();
+    if (RowTrailer.getOrderMicros(bytes, row.getRowOffset(), row.getRowLength())
+        <= missed.asOfMicros()) {
+      return false;
+    }
+    byte[] holder = {};
+    int length;
+    while ((length =
+            servedRows.copyRow(
+                row.computeKeyHash(), bytes, row.getKeyOffset(), row.getKeyLength(), holder, 0))
+        > holder.length) {
+      holder = new byte[length];
+    }
+    return length > 0
+        && RowOrder.isRevoked(bytes, row.getRowOffset(), row.getRowLength(), holder, 0, length);
+  }
+
+  /**
+   * Returns the newest data version that any shard serves or that all have missed, by source id.
+   * Table ids only grow.
+   */
   Map<Integer, Integer> getVersionIds() {
     return versionIdsBySourceId;
   }
 
   /**
    * Passes on the row blocks of a source's newest served version, and deletes them. An incomplete
-   * shard that has not switched to it also keeps its older rows, except those of an undone load. A
-   * restore keeps the newest row of each key.
-   *
-   * @param versions the source's data versions in the layout
+   * shard can supply several rows of a key, of which a restore keeps the newest.
    */
-  void drainRows(int sourceId, List<DataVersion> versions, Consumer<byte[]> consumer) {
-    int newestId = versionIdsBySourceId.getOrDefault(sourceId, sourceId);
-    DataVersion newest = findVersion(versions, newestId);
-    drainFile(getFile(sourceId, newestId), consumer);
-    for (int versionId : incompleteVersionIds.getOrDefault(sourceId, Set.of())) {
-      Path file = getIncompleteFile(sourceId, versionId);
-      DataVersion version = findVersion(versions, versionId);
-      if (version != null
-          && newest != null
-          && (version.number() > newest.number() || version.asOfMicros() > newest.asOfMicros())) {
-        long afterMicros = Math.max(version.asOfMicros(), newest.asOfMicros());
-        drainFile(file, block -> consumer.accept(selectRowsAfter(block, afterMicros)));
-      } else {
-        drainFile(file, consumer);
-      }
-    }
-  }
-
-  private static @Nullable DataVersion findVersion(List<DataVersion> versions, int versionId) {
-    return versions.stream()
-        .filter(version -> version.tableId() == versionId)
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static byte[] selectRowsAfter(byte[] block, long afterMicros) {
-    RowBlockWriter selected = new RowBlockWriter();
-    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
-      if (RowTrailer.getOrderMicros(block, row.getRowOffset(), row.getRowLength()) > afterMicros) {
-        selected.append(row.getTableId(), row);
-      }
-    }
-    return selected.toByteArray();
-  }
-
-  private void drainFile(Path file, Consumer<byte[]> consumer) {
+  void drainRows(int sourceId, Consumer<byte[]> consumer) {
+    Path file = getFile(sourceId, versionIdsBySourceId.getOrDefault(sourceId, sourceId));
     int blockCount = blockCounts.getOrDefault(file, 0);
     if (blockCount == 0) {
       return;
@@ -136,12 +145,20 @@ final class RowSpool implements AutoCloseable {
     Directories.deleteTree(directory);
   }
 
-  private void addRows(int sourceId, Path file, Table rows) {
+  private void addRows(
+      int sourceId, int versionId, VersionScan scan, Predicate<RowBlockReader> isSelected) {
+    Path file = getFile(sourceId, versionId);
+    RowBlockWriter page = new RowBlockWriter();
     RowBlockWriter block = new RowBlockWriter();
     try (DataOutputStream output =
         new DataOutputStream(Files.newOutputStream(file, CREATE, APPEND))) {
-      for (long cursor = 0; cursor != RowTable.SCAN_END; block.clear()) {
-        cursor = rows.scan(cursor, BLOCK_BYTES, sourceId, block);
+      for (; !scan.isFinished(); page.clear(), block.clear()) {
+        scan.readPage(BLOCK_BYTES, sourceId, page);
+        for (RowBlockReader row = page.createReader(); row.next(); ) {
+          if (isSelected.test(row)) {
+            block.append(sourceId, row);
+          }
+        }
         byte[] sourceRows = DerivedColumns.removeColumns(block);
         output.writeInt(sourceRows.length);
         output.write(sourceRows);
@@ -150,10 +167,6 @@ final class RowSpool implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private Path getIncompleteFile(int sourceId, int versionId) {
-    return directory.resolve(sourceId + "-" + versionId + "-incomplete");
   }
 
   private Path getFile(int sourceId, int versionId) {

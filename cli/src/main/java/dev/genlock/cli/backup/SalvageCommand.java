@@ -6,7 +6,6 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
-import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.control.RegistryPosition;
@@ -128,16 +127,14 @@ public final class SalvageCommand implements Callable<Integer> {
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     SalvagedCatalog.Export export;
     List<BackupIndex.Source> sources = new ArrayList<>();
-    try (RowSpool spool = new RowSpool(outputDirectory, incompleteShardIds)) {
-      stores.readShards(image, spool::addShard);
+    try (RowSpool spool = new RowSpool(outputDirectory, image.sources(), incompleteShardIds)) {
+      stores.readShards(image, spool.getDirectory(), spool::addShard);
       export =
           catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds, Instant.now());
       for (CatalogReply.SourceTable table : export.reply().sources()) {
-        List<DataVersion> versions =
-            Objects.requireNonNull(image.sources().get(table.tableId())).dataVersions();
         long rowCount =
             directory.writeRows(
-                table, writer -> spool.drainRows(table.tableId(), versions, writer::addBlock));
+                table, writer -> spool.drainRows(table.tableId(), writer::addBlock));
         sources.add(new BackupIndex.Source(table, rowCount, null));
       }
     }

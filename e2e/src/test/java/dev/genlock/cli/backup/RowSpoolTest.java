@@ -3,6 +3,7 @@ package dev.genlock.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -49,17 +51,33 @@ class RowSpoolTest {
     assertThat(listSavedEventTimes(2, 30, List.of(1))).containsExactly(5L);
   }
 
+  @Test
+  void rollbackThatEveryShardMissedIsApplied() throws IOException {
+    DataVersion restored = new DataVersion(0, 3, 10, DataVersion.State.SERVED, 0, 0);
+    try (RowSpool spool = new RowSpool(directory, createSources(restored), List.of(2))) {
+      spool.addShard(createShard(2, OLDER, 15, 40));
+
+      assertThat(spool.getVersionIds()).containsEntry(SOURCE_ID, restored.tableId());
+    }
+  }
+
+  private static Map<Integer, SourceGeneration> createSources(DataVersion newest) {
+    return Map.of(
+        SOURCE_ID,
+        new SourceGeneration(SOURCE_ID, 1, "", null, 1, List.of(), Map.of())
+            .withDataVersions(List.of(OLDER, newest)));
+  }
+
   private List<Long> listSavedEventTimes(
       int newestNumber, long asOfMicros, List<Integer> incompleteShardIds) throws IOException {
     DataVersion newest =
         new DataVersion(newestNumber, 3, asOfMicros, DataVersion.State.SERVED, 0, 0);
     List<Long> eventTimes = new ArrayList<>();
-    try (RowSpool spool = new RowSpool(directory, incompleteShardIds)) {
+    try (RowSpool spool = new RowSpool(directory, createSources(newest), incompleteShardIds)) {
       spool.addShard(createShard(1, newest, 5));
       spool.addShard(createShard(2, OLDER, 15, 40));
       spool.drainRows(
           SOURCE_ID,
-          List.of(OLDER, newest),
           block -> {
             for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
               eventTimes.add(RowHeader.getEventTimeMicros(block, row.getRowOffset()));

@@ -5,10 +5,10 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowOrder;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.store.state.MergeInput;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableIds;
-import dev.genlock.store.state.VersionScan;
 import java.util.ArrayDeque;
 
 /**
@@ -21,18 +21,14 @@ final class MissedMerge {
   private final ShardState state;
   private final NodeContext node;
   private final IndexedSource source;
-  private final ArrayDeque<ArchiveInput> archives = new ArrayDeque<>();
+  private final ArrayDeque<MergeInput> archives = new ArrayDeque<>();
 
   /** Computes the derived columns, which archives lack. */
   private final WriteQueue archivedRows;
 
   private final long stagedMicros;
-  private final VersionScan scan;
+  private final MergeInput servedRows;
   private final int stagedTableId;
-  private final long afterMicros;
-
-  /** The rows of {@code scan} that are ordered after {@code afterMicros} are copied. */
-  private record ArchiveInput(VersionScan scan, long afterMicros) {}
 
   MissedMerge(ShardContext shard, IndexedSource source, ShardTable table) {
     this.source = source;
@@ -41,38 +37,12 @@ final class MissedMerge {
     archivedRows =
         new WriteQueue(
             shard, BackgroundTask.MAX_PAGES_PER_ENTRY * node.limits.backfillBytes(), null);
-    scan = new VersionScan(state, source.getId(), table.getVersionId());
     stagedTableId = TableIds.toStaged(source.getId());
-    long servedMicros = findAsOfMicros(source, table.getVersionId());
     stagedMicros = findAsOfMicros(source, table.getStagedVersionId());
-    boolean restoresArchive = false;
-    for (DataVersion version : source.generation().dataVersions()) {
-      if (version.tableId() == table.getStagedVersionId()) {
-        restoresArchive = state.findArchive(version.restoredTableId()) != null;
-        addArchive(version.restoredTableId(), Long.MIN_VALUE);
-      } else if (servedMicros > stagedMicros) {
-        long writtenAfterMicros = Math.max(version.asOfMicros(), stagedMicros);
-        addArchive(version.tableId(), writtenAfterMicros);
-        addArchive(version.restoredTableId(), writtenAfterMicros);
-      }
-    }
-    // Such a switch undoes a load, whose rows would pass for written ones or replace restored ones.
-    afterMicros =
-        restoresArchive || servedMicros > stagedMicros
-            ? Math.max(servedMicros, stagedMicros)
-            : Long.MIN_VALUE;
-  }
-
-  /** Omits the rows whose successors an earlier retention may have expired. */
-  private void addArchive(int versionId, long writtenAfterMicros) {
-    Long floorMicros = source.generation().expiredBeforeMicros();
-    long copiedAfterMicros =
-        floorMicros == null || floorMicros <= writtenAfterMicros
-            ? writtenAfterMicros
-            : floorMicros - 1;
-    if (state.findArchive(versionId) != null) {
-      archives.add(new ArchiveInput(new VersionScan(state, 0, versionId), copiedAfterMicros));
-    }
+    archives.addAll(
+        MergeInput.listInputs(
+            state, source.generation(), table.getVersionId(), table.getStagedVersionId()));
+    servedRows = archives.removeFirst();
   }
 
   /** Returns {@code Long.MIN_VALUE} for a version that has expired. */
@@ -85,7 +55,7 @@ final class MissedMerge {
   }
 
   boolean isFinished() {
-    return scan.isFinished() && archives.isEmpty() && archivedRows.isEmpty();
+    return servedRows.scan().isFinished() && archives.isEmpty() && archivedRows.isEmpty();
   }
 
   /**
@@ -94,16 +64,16 @@ final class MissedMerge {
    * @param canCompute whether the shard's views are compiled, which archived rows wait for
    */
   void addPage(int pageBytes, boolean canCompute) {
-    if (!scan.isFinished()) {
-      addRows(readPage(scan, afterMicros, pageBytes));
+    if (!servedRows.scan().isFinished()) {
+      addRows(readPage(servedRows, pageBytes));
       return;
     } else if (!canCompute) {
       return;
     }
     if (archivedRows.isEmpty()) {
-      ArchiveInput input = archives.getFirst();
-      RowBlockWriter rows = readPage(input.scan, input.afterMicros, pageBytes);
-      if (input.scan.isFinished()) {
+      MergeInput input = archives.getFirst();
+      RowBlockWriter rows = readPage(input, pageBytes);
+      if (input.scan().isFinished()) {
         archives.removeFirst();
       }
       if (rows.size() > 0) {
@@ -119,13 +89,12 @@ final class MissedMerge {
     }
   }
 
-  private RowBlockWriter readPage(VersionScan input, long copiedAfterMicros, int pageBytes) {
+  private RowBlockWriter readPage(MergeInput input, int pageBytes) {
     RowBlockWriter page = node.clearScannedRows();
-    input.readPage(pageBytes, source.served().tableId(), page);
+    input.scan().readPage(pageBytes, source.served().tableId(), page);
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
-      if (RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength())
-          > copiedAfterMicros) {
+      if (input.includesRow(row)) {
         copiedRows.append(row.getTableId(), row);
       }
     }

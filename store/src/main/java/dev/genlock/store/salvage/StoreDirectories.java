@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.RegistryPosition;
+import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.disk.OfflineDisk;
 import dev.genlock.store.disk.ShardDisk;
@@ -136,9 +137,9 @@ public final class StoreDirectories implements AutoCloseable {
 
   /**
    * Passes on the state of each serving shard of {@code image} of which a voter's directory was
-   * given.
+   * given. Only incomplete shards have their archives, whose files are in {@code scratchDirectory}.
    */
-  public void readShards(ClusterImage image, Consumer<ShardState> consumer) {
+  public void readShards(ClusterImage image, Path scratchDirectory, Consumer<ShardState> consumer) {
     Map<OfflineDisk, Set<Integer>> shardIdsByDisk = new HashMap<>();
     for (int shardId : listServingShards(image)) {
       listVoterLogs(image, shardId).stream()
@@ -146,19 +147,32 @@ public final class StoreDirectories implements AutoCloseable {
           .ifPresent(
               log -> shardIdsByDisk.computeIfAbsent(log.disk, _ -> new HashSet<>()).add(shardId));
     }
-    shardIdsByDisk.forEach((disk, shardIds) -> replayShards(disk, shardIds, consumer));
+    List<Integer> incompleteIds = listIncompleteShards(image);
+    shardIdsByDisk.forEach(
+        (disk, shardIds) ->
+            replayShards(disk, shardIds, incompleteIds, scratchDirectory, consumer));
   }
 
   private static void replayShards(
-      OfflineDisk disk, Set<Integer> shardIds, Consumer<ShardState> consumer) {
-    try (TableMemory memory = new TableMemory()) {
+      OfflineDisk disk,
+      Set<Integer> shardIds,
+      List<Integer> incompleteIds,
+      Path scratchDirectory,
+      Consumer<ShardState> consumer) {
+    try (TableMemory memory = new TableMemory();
+        OfflineArchiveFiles files = new OfflineArchiveFiles(scratchDirectory)) {
+      ArchiveFactory archives = files.createFactory(memory);
       Map<Integer, ShardState> states = new TreeMap<>();
       shardIds.forEach(
           id ->
               states.put(
                   id,
                   new ShardState(
-                      id, memory, DiscardingArchive::new, new SplittableRandom(), true)));
+                      id,
+                      memory,
+                      incompleteIds.contains(id) ? archives : DiscardingArchive::new,
+                      new SplittableRandom(),
+                      true)));
       disk.replayShards(
           new ShardDisk.RecoveryVisitor() {
             @Override
