@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,8 @@ abstract class KafkaFixture {
   final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final List<KafkaIngester> ingesters = new ArrayList<>();
+  final Map<String, String> kafkaProperties =
+      new HashMap<>(Map.of("bootstrap.servers", broker.getAddress()));
   KafkaProducer<String, String> producer;
   FeatureReader reader;
   Path manifest;
@@ -164,7 +167,7 @@ abstract class KafkaFixture {
         topic,
         epochUnit,
         IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS,
-        Map.of("bootstrap.servers", broker.getAddress()),
+        Map.copyOf(kafkaProperties),
         RecordFormat.JSON,
         schemaRegistryUrl,
         startTime,

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No writer proves the delivery of another input's records. */
 class InputContinuityTest extends ContinuityFixture {
@@ -527,6 +528,17 @@ class InputContinuityTest extends ContinuityFixture {
     checkpointRange(1, "task", "0", 5, 10);
     closeAndEvictWriter("task");
     assertNotMaintained("first read at position 5");
+  }
+
+  @Test
+  @ExpectedToFail("replay-keeps-gap-of-evicted-input")
+  void evictedSessionThatReplaysItsSkippedPositionsEndsTheirGap() {
+    checkpointRange(1, "task", "0", 0, 10, new SkippedPositions("0", 3, 5));
+    closeAndEvictWriter("task");
+
+    checkpointRange(1, "task", "0", 0, 10);
+
+    assertCanRollBack();
   }
 
   @Test

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export that was loaded before brings no missing record, so it opens no closed gate. */
 class OldSnapshotContinuityTest extends DataVersionFixture {
@@ -55,15 +54,59 @@ class OldSnapshotContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("reloaded-export-opens-gate")
   void reloadingAnExportDoesNotShortenASilence() {
     reloadingAnExportOpensNoGateThatWasClosedUnderTheNewest(1297);
   }
 
   @Test
-  @ExpectedToFail("reloaded-export-opens-gate")
   void reloadingAnExportDoesNotShortenASilenceThatContainsALoad() {
     reloadingAnExportOpensNoGateThatWasClosedUnderTheNewest(1391);
+  }
+
+  @Test
+  void reloadingTheExportThatEndedASilenceKeepsTheGateOpen() {
+    loadExportDuringSilence();
+    writeRow(2, getNow());
+    assertThat(isGateOpen()).isTrue();
+
+    advanceTime(MINUTE);
+    loadExport(exports.getLast());
+
+    assertThat(isGateOpen()).isTrue();
+  }
+
+  /** A checkpoint with positions removes the writer's input without positions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollingBackTheExportThatEndedASilenceClosesTheGate(boolean removesInput) {
+    loadExportDuringSilence();
+    writeRow(2, getNow());
+    if (removesInput) {
+      long token = call(new AdminRequest.OpenWriter("stats", 1, "task")).token();
+      call(ContinuityFixture.createCheckpoint(1, "task", token, 1L, null));
+    }
+    assertThat(isGateOpen()).isTrue();
+
+    rollBackSource(1, null);
+
+    assertThat(getStatus().views().getFirst().refusals())
+        .asString()
+        .contains("writer task stopped");
+  }
+
+  /** Merge loads keep the source current, so only the input of the session shows its silence. */
+  private void loadExportDuringSilence() {
+    applyAndBackfill(
+        formatSource("initial_load: none, max_lag: 1h") + formatView("prep", 1, "never"));
+    loadExport(createExport(getNow(), true));
+    writeRow(2, getNow());
+    for (int step = 0; step < 4; step++) {
+      advanceTime(MINUTE.multipliedBy(30));
+      writeRow(1, getNow());
+    }
+    exports.add(createExport(getNow(), true));
+    loadExport(exports.getLast());
+    advanceTime(MINUTE);
   }
 
   private void writeRow(int streamKind, Instant eventTime) {

@@ -149,7 +149,8 @@ public final class InputEditor {
   private void removePlaceholder(WriterCheckpoint checkpoint) {
     InputState input = inputs.get(InputId.ofWriter(checkpoint.writerId().name()));
     if (input != null && input.isPlaceholder()) {
-      removeInput(checkpoint.partitions().isEmpty() ? input.withSilenceUntil(nowMicros) : input);
+      removeInput(
+          checkpoint.partitions().isEmpty() ? input.withSilenceUntil(nowMicros, before) : input);
     }
   }
 
@@ -301,7 +302,8 @@ public final class InputEditor {
       removeInput(recordSilence(input, checkpoint));
     } else {
       putInput(
-          (isLate(input) ? input.withSilenceUntil(nowMicros) : input).withWriters(others, true));
+          (isLate(input) ? input.withSilenceUntil(nowMicros, before) : input)
+              .withWriters(others, true));
     }
   }
 
@@ -310,7 +312,7 @@ public final class InputEditor {
     long lastMicros =
         checkpoint.isFirstOfSession() ? input.provenMicros() : input.checkpointMicros();
     return input.positions() == null && progress.isLate(lastMicros, nowMicros)
-        ? input.withSilenceUntil(nowMicros)
+        ? input.withSilenceUntil(nowMicros, before)
         : input;
   }
 

@@ -27,7 +27,7 @@ public record InputState(
     long provenMicros,
     long checkpointMicros,
     @Nullable DeliveredPositions positions,
-    List<Interval> silences,
+    List<Silence> silences,
     @Nullable LateStart lateStart) {
   private static final int MAX_SILENCE_COUNT = 8;
 
@@ -133,12 +133,14 @@ public record InputState(
         lateStart);
   }
 
-  InputState withSilenceUntil(long endMicros) {
-    List<Interval> all = new ArrayList<>(silences);
-    all.add(new Interval(provenMicros, endMicros));
+  InputState withSilenceUntil(long endMicros, SourceProgress progress) {
+    List<Silence> all = new ArrayList<>(silences);
+    long snapshotMicros = Math.min(progress.snapshotMicros(), progress.fullLoadMicros());
+    all.add(new Silence(provenMicros, endMicros, snapshotMicros));
     if (all.size() > MAX_SILENCE_COUNT) {
-      Interval first = all.removeFirst();
-      all.set(0, new Interval(first.startMicros(), all.getFirst().endMicros()));
+      Silence first = all.removeFirst();
+      Silence second = all.getFirst();
+      all.set(0, new Silence(first.startMicros(), second.endMicros(), second.snapshotMicros()));
     }
     return new InputState(
         id,
@@ -165,21 +167,14 @@ public record InputState(
   /** May omit the gaps that ended before {@code minEndMicros}, whose descriptions are costly. */
   List<Gap> listGapsSince(SourceProgress progress, long maxLagMicros, long minEndMicros) {
     List<Gap> gaps = new ArrayList<>();
-    for (Interval silence : silences) {
-      // A snapshot that was loaded during the silence had ended the lag.
-      long startMicros =
-          progress.fullLoadMicros() != SourceProgress.NONE
-                  && progress.fullLoadMicros() <= silence.endMicros()
-              ? Math.max(
-                  silence.startMicros(),
-                  Math.min(progress.snapshotMicros(), progress.fullLoadMicros()))
-              : silence.startMicros();
-      if (silence.endMicros() >= minEndMicros && silence.endMicros() - startMicros > maxLagMicros) {
+    for (Silence silence : silences) {
+      if (silence.endMicros() >= minEndMicros
+          && silence.endMicros() - silence.startMicros() > maxLagMicros) {
         String reason =
             positions == null
                 ? "writer " + id.writer() + " stopped and resumed without positions"
                 : id.formatName() + " was not resumed; a checkpoint of its position ends the gap";
-        gaps.add(new Gap(startMicros, silence.endMicros(), reason));
+        gaps.add(silence.toGap(progress.snapshotMicros(), maxLagMicros, reason));
       }
     }
     if (positions != null) {
