@@ -6,7 +6,7 @@
 
 **Cause.** Their keys cannot be compared, so only as-of times are.
 
-**Fix.** Each generation has a logical clock. A replace load raises it to that of the generations with other entities, and by at least one if its as-of time has not advanced. Such a load that deletes rows makes the others lag until they reach its round. A job that loads both in turn gives both the same round. A data rollback restores the clock.
+**Fix.** Each generation has a logical clock. A replace load raises it to that of the generations with other entities, and by at least one if it deletes rows and its as-of time has not advanced. Such a load makes the others lag until they reach its round. A job that loads both in turn gives both the same round. A data rollback restores the clock.
 
 **Test.** `DataVersionContinuityTest.deletesOfARestatedSnapshotWithOtherEntitiesAreMissed` and `generationWithOtherEntitiesLagsExactlyWhileItLacksARestatedExport`.
 

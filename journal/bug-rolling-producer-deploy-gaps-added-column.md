@@ -10,6 +10,6 @@
 
 **Earlier attempt.** The manual told operators to pass `--start-from`, which also skips valid records.
 
-**Test.** `KafkaRecordLossEndToEndTest.recordWithoutAnAddedColumnInTheBacklogIsAGapOnlyIfItsKeyWouldBeOutdated`.
+**Test.** `KafkaRecordLossEndToEndTest.recordWithoutAnAddedColumnInTheBacklogIsAGapOnlyIfItsKeyWouldBeOutdated`. `KafkaBacklogRestartEndToEndTest` stops or crashes the node during and after the scan.
 
 **Cost.** That node reads its backlog twice, or three times if it has such records, and writes nothing until the last pass. They must fit in a quarter of its heap, at about 400 bytes each.

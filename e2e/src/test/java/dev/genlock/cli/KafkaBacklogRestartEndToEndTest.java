@@ -74,7 +74,13 @@ class KafkaBacklogRestartEndToEndTest extends KafkaFixture {
 
     waitUntil(() -> assertThat(sumPositions(getGenerationStatus(2))).isEqualTo(RECORD_COUNT));
     assertThat(getGenerationStatus(1).path("gaps")).isEmpty();
-    assertThat(getGenerationStatus(2).path("gaps")).hasSize(hasOutdatedKey ? 2 : 0);
+    JsonNode gaps = getGenerationStatus(2).path("gaps");
+    if (hasOutdatedKey) {
+      // Offsets 1 and 3 are one range unless a checkpoint falls between them.
+      assertThat(gaps.toString()).contains("skipped positions 1 to ", " to 4 of partition");
+    } else {
+      assertThat(gaps).isEmpty();
+    }
     assertThat(readValue(1)).isEqualTo(hasOutdatedKey ? 40.0 : 50.0);
     try (FeatureReader addedReader = client.openViewReader(topic, 2)) {
       long lastKey = hasOutdatedKey ? 2 : 1;

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
 class KafkaRecordLossEndToEndTest extends KafkaFixture {
@@ -517,5 +518,23 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
                 .filter(status -> status.path("name").asString().equals(topic + "_stats"))
                 .map(status -> status.path("gaps").size()))
         .containsExactly(0, expectedGapCount);
+  }
+
+  @Test
+  @ExpectedToFail("late-record-hides-expired-records")
+  void recordsThatExpiredSinceALoadAreAGapDespiteALateFirstRecord() throws Exception {
+    createTopic(1, Map.of());
+    Instant asOf = now.minus(Duration.ofHours(1));
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), formatRow(1, asOf, 10));
+    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of=" + asOf);
+    sendRowAt(-Duration.ofMinutes(30).toMillis(), 1, 20);
+    sendRowAt(-Duration.ofMinutes(67).toMillis(), 2, 30);
+    deleteRecordsBefore(1);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(2);
+    assertThat(readValue(1)).isNotEqualTo(20.0);
+    assertThat(getSourceStatus().path("gaps")).isNotEmpty();
   }
 }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gates follow the data version that is served. */
 class DataVersionContinuityTest extends DataVersionFixture {
@@ -406,5 +407,39 @@ class DataVersionContinuityTest extends DataVersionFixture {
 
     replace(1, getNow());
     assertGateOpen();
+  }
+
+  @Test
+  void repeatedLoadDoesNotCountAsTheNextRestatementWithOtherEntities() {
+    applySource(SETTINGS);
+    apply(formatSource(SETTINGS).replace("int64", "string"));
+    Instant asOf = getNow();
+    replace(1, asOf);
+    replace(2, asOf);
+    replace(1, asOf);
+
+    DataChangeReply restatement = stageReplace(2, asOf);
+    sendReports(createReports(1));
+    finishChange(restatement);
+
+    assertGateClosed("other entities");
+    replace(1, asOf);
+    assertGateOpen();
+  }
+
+  @Test
+  @ExpectedToFail("first-snapshot-history-counts-as-missed")
+  void generationWithoutARequiredLoadMayHoldOldKeysOfItsOwn() {
+    String settings = "initial_load: none, max_lag: never";
+    applySource(settings);
+    Instant eventTime = getNow();
+    push(1, eventTime);
+    getStatus();
+    applySource(settings + ", revision: v2");
+    replace(2, eventTime);
+    getStatus();
+
+    GenerationComparison request = host.lastStatusRequest.generations().getLast();
+    assertThat(request.historyMicros()).isEqualTo(Timestamps.toMicros(eventTime));
   }
 }

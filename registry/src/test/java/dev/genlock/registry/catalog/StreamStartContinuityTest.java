@@ -2,26 +2,34 @@ package dev.genlock.registry.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
+import dev.genlock.protocol.admin.AdminRequest.CloseWriter;
 import dev.genlock.protocol.admin.AdminRequest.OpenWriter;
+import dev.genlock.protocol.admin.AdminRequest.UpgradeCluster;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the period between a load and the start of the first stream. */
 class StreamStartContinuityTest extends DataVersionFixture {
-  @BeforeEach
-  void applySource() {
+  private static final int MAX_WRITER_COUNT = 256;
+
+  private void applySource(String initialLoad) {
     applyAndBackfill(
-        formatSource("initial_load: none, max_lag: 10m") + formatView("prep", 1, "never"));
+        formatSource("initial_load: " + initialLoad + ", max_lag: 10m")
+            + formatView("prep", 1, "never"));
   }
 
   @Test
   @ExpectedToFail("replay-keeps-gap-between-loads")
   void streamThatReplaysThePeriodBetweenTwoLoadsEndsItsGap() {
+    applySource("none");
     Instant firstAsOf = getNow();
     replace(1, firstAsOf);
     advanceTime(HOUR);
@@ -36,6 +44,7 @@ class StreamStartContinuityTest extends DataVersionFixture {
 
   @Test
   void streamThatWasCreatedAfterTheSecondLoadDoesNotEndTheGapBeforeIt() {
+    applySource("none");
     replace(1, getNow());
     advanceTime(HOUR);
     replace(1, getNow());
@@ -51,6 +60,7 @@ class StreamStartContinuityTest extends DataVersionFixture {
   @Test
   @ExpectedToFail("unstated-start-is-trusted")
   void firstSessionThatStatesNoStartLongAfterTheSnapshotLeavesAGap() {
+    applySource("none");
     replace(1, getNow().minus(HOUR));
 
     sendCheckpoint(60, getNow(), null);
@@ -61,6 +71,7 @@ class StreamStartContinuityTest extends DataVersionFixture {
   @Test
   @ExpectedToFail("pushes-after-undated-load-are-trusted")
   void firstPushLongAfterAnExportWithoutAsOfLeavesAGap() {
+    applySource("none");
     load(1, getNow().minus(HOUR), null, true);
 
     push(1);
@@ -68,13 +79,160 @@ class StreamStartContinuityTest extends DataVersionFixture {
     assertThat(listRefusals()).asString().contains("gap");
   }
 
+  @ParameterizedTest
+  @CsvSource({"none, true", "required, true", "required, false"})
+  void oldMergeLoadAfterACurrentInitialLoadLeavesNoGap(String initialLoad, boolean statesAsOf) {
+
+    applySource(initialLoad);
+    sendCheckpoint(60, getNow(), Map.of("0", 50L));
+    load(1, getNow(), statesAsOf ? getNow() : null, false);
+    assertThat(listRefusals()).isEmpty();
+
+    load(1, getNow().minus(DAY), null, false);
+
+    assertThat(listRefusals()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void mergeLoadBeforeTheFirstStreamDoesNotHideItsLateStart(
+      boolean isFirstLoadFull, boolean hasPositions) {
+    applySource("none");
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), isFirstLoadFull);
+    load(1, getNow(), null, false);
+
+    startStream(hasPositions);
+
+    assertThat(listRefusals()).asString().contains("gap");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackOfAnOldSnapshotEndsItsStartGap(boolean hasPositions) {
+    applySource("none");
+    startStream(hasPositions);
+    replace(1, getNow().minus(DAY));
+    assertThat(listRefusals()).asString().contains("gap");
+
+    rollBackSource(1, null);
+
+    assertThat(listRefusals()).isEmpty();
+  }
+
+  @Test
+  void rollbackOfASnapshotUndoesItsStatementOfAnAsOfTime() {
+    applySource("none");
+    load(1, getNow().minus(DAY), null, false);
+    push(1);
+    assertThat(listRefusals()).isEmpty();
+    replace(1, getNow());
+
+    rollBackSource(1, null);
+
+    assertThat(listRefusals()).isEmpty();
+  }
+
+  @Test
+  void rollbackOfACurrentSnapshotRestoresTheStartGapOfAMergeLoad() {
+    applySource("none");
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), false);
+    push(1);
+    replace(1, getNow());
+    assertThat(listRefusals()).isEmpty();
+
+    rollBackSource(1, null);
+
+    assertThat(listRefusals()).asString().contains("first writes had no positions");
+  }
+
+  @Test
+  void laterSessionEndsNoStartGapWhenItIsClosedOrEvicted() {
+    applySource("none");
+    replace(1, getNow().minus(HOUR));
+    startStream(true);
+
+    sendCheckpoint("job", 1, null, null);
+    call(new CloseWriter("stats", 1, "job", 0));
+
+    assertThat(listRefusals()).asString().contains("first read at position 50");
+    for (int index = 0; index < MAX_WRITER_COUNT; index++) {
+      String name = "job" + index;
+      call(new CloseWriter("stats", 1, name, call(new OpenWriter("stats", 1, name)).token()));
+    }
+    assertThat(listRefusals()).asString().contains("first read at position 50");
+  }
+
+  @Test
+  @ExpectedToFail("closed-job-ends-start-gap")
+  void unrelatedSessionBeforeALateStartEndsNoGapWhenItIsClosed() {
+    applySource("none");
+    replace(1, getNow().minus(HOUR));
+    sendCheckpoint("job", 1, null, null);
+    call(new CloseWriter("stats", 1, "job", 0));
+    advanceTime(MINUTE);
+
+    startStream(true);
+
+    assertThat(listRefusals()).asString().contains("first read at position 50");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"required, 60, true", "none, 60, true", "required, 1, false"})
+  void upgradeKeepsTheAsOfTimeOfAMergeLoad(String initialLoad, int ageMinutes, boolean expectsGap) {
+    host.resetImage(ClusterVersion.INITIAL);
+    applySource(initialLoad);
+    Instant asOf = getNow().minus(MINUTE.multipliedBy(ageMinutes));
+    load(1, asOf, asOf, false);
+    call(new UpgradeCluster());
+
+    startStream(true);
+
+    assertStartGap(expectsGap);
+  }
+
+  /** A Kafka node of release 0.2.0 states no start, and its successor then states position 0. */
+  @Test
+  @ExpectedToFail("upgrade-forgets-late-start")
+  void upgradeKeepsALateStartUntilTheInitialLoad() {
+    host.resetImage(ClusterVersion.INITIAL);
+    applySource("required");
+    sendCheckpoint(60, getNow(), null);
+    call(new UpgradeCluster());
+    sendCheckpoint(70, getNow(), Map.of("0", 0L));
+
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), false);
+
+    assertThat(listRefusals()).asString().contains("gap");
+  }
+
+  private void assertStartGap(boolean expectsGap) {
+    assertThat(getStatus().sources().getFirst().gaps())
+        .hasSize(expectsGap ? 1 : 0)
+        .allSatisfy(gap -> assertThat(gap).asString().contains("first read at position 50"));
+  }
+
+  private void startStream(boolean hasPositions) {
+    if (hasPositions) {
+      sendCheckpoint(60, getNow(), Map.of("0", 50L));
+    } else {
+      push(1);
+    }
+    // The registry learns of pushes when it asks the shards.
+    getStatus();
+  }
+
   private void sendCheckpoint(long position, Instant watermark, Map<String, Long> startPositions) {
-    long token = call(new OpenWriter("stats", 1, "task")).token();
+    sendCheckpoint("task", position, watermark, startPositions);
+  }
+
+  private void sendCheckpoint(
+      String writer, long position, Instant watermark, Map<String, Long> startPositions) {
+    long token = call(new OpenWriter("stats", 1, writer)).token();
     call(
         new CheckpointWriter(
             "stats",
             1,
-            "task",
+            writer,
             token,
             Map.of("0", position),
             watermark,

@@ -12,6 +12,7 @@ import java.util.List;
  * @param directWriteMicros the last write of any kind that named this generation
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  * @param oldestLoadMicros the earliest as-of time, or else newest event time, of any load
+ * @param oldestMergeMicros likewise, of the merge loads, which no data rollback undoes
  * @param statesAsOf whether the first load or a replace load has stated its as-of time
  * @param unpositionedStartMicros the first progress of the first stream, if that has no positions
  * @param coveredWithoutInputs the periods whose updates came from pushes, merge loads or evicted
@@ -25,6 +26,7 @@ public record Deliveries(
     ComparisonState comparison,
     long retentionChangeMicros,
     long oldestLoadMicros,
+    long oldestMergeMicros,
     boolean statesAsOf,
     long unpositionedStartMicros,
     List<Interval> coveredWithoutInputs,
@@ -35,6 +37,7 @@ public record Deliveries(
           NONE,
           NONE,
           ComparisonState.EMPTY,
+          NONE,
           NONE,
           NONE,
           false,
@@ -50,6 +53,7 @@ public record Deliveries(
         comparison,
         retentionChangeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -64,6 +68,7 @@ public record Deliveries(
         comparison,
         retentionChangeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -78,6 +83,7 @@ public record Deliveries(
         comparison,
         retentionChangeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -92,6 +98,7 @@ public record Deliveries(
         newComparison,
         retentionChangeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -106,25 +113,44 @@ public record Deliveries(
         comparison,
         timeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
         evictedWriters);
   }
 
-  Deliveries withLoad(long dataMicros, boolean isAsOf) {
-    long oldestMicros =
-        dataMicros == NONE || (oldestLoadMicros != NONE && oldestLoadMicros <= dataMicros)
-            ? oldestLoadMicros
-            : dataMicros;
+  Deliveries withLoad(long dataMicros, boolean isFull) {
     return new Deliveries(
         inputs,
         pushMicros,
         directWriteMicros,
         comparison,
         retentionChangeMicros,
-        oldestMicros,
-        statesAsOf || isAsOf,
+        findEarlierMicros(oldestLoadMicros, dataMicros),
+        isFull ? oldestMergeMicros : findEarlierMicros(oldestMergeMicros, dataMicros),
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
+  }
+
+  private static long findEarlierMicros(long firstMicros, long secondMicros) {
+    return firstMicros == NONE || secondMicros == NONE
+        ? Math.max(firstMicros, secondMicros)
+        : Math.min(firstMicros, secondMicros);
+  }
+
+  Deliveries withStatesAsOf(boolean newStatesAsOf) {
+    return new Deliveries(
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros,
+        oldestLoadMicros,
+        oldestMergeMicros,
+        newStatesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
         evictedWriters);
@@ -147,6 +173,7 @@ public record Deliveries(
         comparison,
         retentionChangeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         timeMicros,
         coveredWithoutInputs,
@@ -161,6 +188,7 @@ public record Deliveries(
         comparison,
         retentionChangeMicros,
         oldestLoadMicros,
+        oldestMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         intervals,

@@ -113,10 +113,9 @@ public final class InputEditor {
       }
     }
     inputs.replaceAll((_, input) -> input.detachFirstWriter(evicted));
-    new StartGaps(before, progress.getMaxLagMicros())
-        .listGapsForEviction(removed)
-        .forEach(progress::addGap);
-    progress.coverWithoutInputs(removed.stream().map(InputState::toDeliveredInterval).toList());
+    StartGaps startGaps = new StartGaps(before, progress.getMaxLagMicros());
+    startGaps.listGapsForEviction(removed).forEach(progress::addGap);
+    progress.coverWithoutInputs(startGaps.listIntervalsForEviction(removed));
     addEvictedWriter(
         evicted.name(), removed.stream().filter(input -> input.id().writer() != null).toList());
   }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Derives a generation's inputs from the last checkpoints that were saved below version 3. */
 public final class InputMigration {
@@ -43,6 +44,7 @@ public final class InputMigration {
         ComparisonState.EMPTY,
         NONE,
         estimateOldestLoadMicros(progress),
+        estimateOldestLoadMicros(progress),
         progress.lastAsOf() != null,
         NONE,
         List.of(new Interval(0, Math.max(0, estimateCoveredMicros(progress)))),
@@ -57,11 +59,17 @@ public final class InputMigration {
         : Math.max(progress.newestEventMicros(), asOf == null ? NONE : asOf.dataMicros());
   }
 
-  /** The first progress was a load if no stream has written. */
+  /** The first progress was a load if no stream has written. Its as-of time precedes its seal. */
   private static long estimateOldestLoadMicros(SourceProgress progress) {
     return progress.streamMicros() != NONE || progress.covered().isEmpty()
         ? progress.snapshotMicros()
-        : progress.covered().getFirst().startMicros();
+        : LongStream.of(
+                progress.covered().getFirst().startMicros(),
+                progress.snapshotMicros(),
+                progress.lastAsOf() == null ? NONE : progress.lastAsOf().dataMicros())
+            .filter(micros -> micros != NONE)
+            .min()
+            .orElseThrow();
   }
 
   private void addWriter(int generation, WriterState writer) {

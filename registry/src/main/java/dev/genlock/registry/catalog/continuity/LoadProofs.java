@@ -17,7 +17,8 @@ public record LoadProofs(
     @Nullable Successor successor,
     SourceProgress.@Nullable Arrival provenEventTime,
     SourceProgress.@Nullable Arrival lastAsOf,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restatements restatements) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restatements restatements,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean statesAsOf) {
 
   public static LoadProofs of(SourceProgress progress) {
     return new LoadProofs(
@@ -30,7 +31,8 @@ public record LoadProofs(
         progress.successor(),
         progress.provenEventTime(),
         progress.lastAsOf(),
-        progress.deliveries() == null ? null : progress.getComparisonState().restatements());
+        progress.deliveries() == null ? null : progress.getComparisonState().restatements(),
+        progress.deliveries() == null ? null : progress.deliveries().statesAsOf());
   }
 
   public LoadProofs toIncomplete() {
@@ -44,7 +46,8 @@ public record LoadProofs(
         successor,
         provenEventTime,
         lastAsOf,
-        restatements);
+        restatements,
+        statesAsOf);
   }
 
   /**
@@ -75,7 +78,8 @@ public record LoadProofs(
         successor,
         keepsArrivals ? provenEventTime : truncateArrival(provenEventTime, asOfMicros),
         keepsArrivals ? lastAsOf : truncateArrival(lastAsOf, asOfMicros),
-        restatements);
+        restatements,
+        statesAsOf);
   }
 
   /** Keeps the delay between data time and cluster time, by which later loads are dated. */

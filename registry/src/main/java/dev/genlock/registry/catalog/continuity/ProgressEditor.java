@@ -282,20 +282,11 @@ public final class ProgressEditor {
     // An initial load that follows a stream is judged like a later one, so that it hides no outage.
     boolean first =
         covered.isEmpty() || (!complete && (deliveries == null || streamMicros == NONE));
+    if (deliveries != null) {
+      recordLoadDate(load, asOfMicros != NONE ? asOfMicros : eventMicros);
+    }
     if (load.full() && (successor != null || deliveries != null)) {
       replacedMicros = Math.max(replacedMicros, asOfMicros != NONE ? asOfMicros : eventMicros);
-    }
-    if (deliveries != null) {
-      long dateMicros = asOfMicros != NONE ? asOfMicros : eventMicros;
-      deliveries =
-          deliveries.withLoad(
-              dateMicros,
-              asOfMicros != NONE && (load.full() || deliveries.oldestLoadMicros() == NONE));
-      if (!load.full() && dateMicros > 0) {
-        // Before any stream, covered shows the gaps between loads.
-        coverWithoutInputs(
-            List.of(new Interval(streamMicros == NONE ? 0 : dateMicros, dateMicros)));
-      }
     }
     boolean advanced;
     long currentAtMicros;
@@ -363,6 +354,20 @@ public final class ProgressEditor {
     return current || completesStream;
   }
 
+  /** Only an initial load has every earlier update. Any other merge load covers just its date. */
+  private void recordLoadDate(SealLoad load, long dateMicros) {
+    boolean isFirstLoad = toProgress().getLoadMicros() == NONE;
+    boolean statesAsOf = load.asOf() != null;
+    deliveries = Objects.requireNonNull(deliveries).withLoad(dateMicros, load.full());
+    if (statesAsOf && (load.full() || isFirstLoad)) {
+      deliveries = deliveries.withStatesAsOf(true);
+    }
+    if (!load.full() && dateMicros > 0) {
+      boolean isInitial = !complete || (isFirstLoad && (statesAsOf || streamMicros == NONE));
+      coverWithoutInputs(List.of(new Interval(isInitial ? 0 : dateMicros, dateMicros)));
+    }
+  }
+
   /** Like {@link #addLoad}, for a load whose proofs {@link #restoreProofs} can take back. */
   public void addReplaceLoad(SealLoad load) {
     List<Interval> written = writtenCovered;
@@ -410,6 +415,9 @@ public final class ProgressEditor {
     lastAsOf = proofs.lastAsOf();
     observedProgressMicros = Math.min(observedProgressMicros, getLastProgressMicros());
     if (deliveries != null) {
+      deliveries =
+          deliveries.withStatesAsOf(
+              Objects.requireNonNullElse(proofs.statesAsOf(), lastAsOf != null));
       editComparison(
           comparison -> {
             comparison.updateReplacedRecords();

@@ -11,7 +11,9 @@ public record Restatements(int round, int deletionRound) {
 
   /** {@code otherRound} is the highest round of the generations with other entities. */
   Restatements addLoad(boolean isRestatement, boolean hasDeletedRows, int otherRound) {
-    int nextRound = Math.max(isRestatement ? round + 1 : round, otherRound);
-    return new Restatements(nextRound, isRestatement && hasDeletedRows ? nextRound : deletionRound);
+    // A load without deletes may repeat the previous export, so it starts no round.
+    boolean startsRound = isRestatement && hasDeletedRows;
+    int nextRound = Math.max(startsRound ? round + 1 : round, otherRound);
+    return new Restatements(nextRound, startsRound ? nextRound : deletionRound);
   }
 }

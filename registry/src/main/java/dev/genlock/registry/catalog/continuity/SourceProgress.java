@@ -184,7 +184,7 @@ public record SourceProgress(
     // The snapshots of release 0.1.0 have 0 for no replace load.
     return replacedMicros != NONE && replacedMicros != 0
         ? replacedMicros
-        : Objects.requireNonNull(deliveries).oldestLoadMicros();
+        : Objects.requireNonNull(deliveries).oldestMergeMicros();
   }
 
   /**

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,27 @@ final class StartGaps {
     return gaps;
   }
 
+  /**
+   * Returns the periods that {@code evicted} covers for all inputs. They end no gap of an input
+   * that began no later.
+   */
+  List<Interval> listIntervalsForEviction(List<InputState> evicted) {
+    long sinceMicros = evicted.stream().mapToLong(InputState::sinceMicros).min().orElse(NONE);
+    Set<InputId> evictedIds = evicted.stream().map(InputState::id).collect(Collectors.toSet());
+    List<InputState> earlierInputs =
+        progress.listInputs().stream()
+            .filter(input -> input.sinceMicros() <= sinceMicros && !evictedIds.contains(input.id()))
+            .toList();
+    long minMicros = listGapsForEviction(earlierInputs).isEmpty() ? NONE : sinceMicros;
+    return evicted.stream()
+        .map(InputState::toDeliveredInterval)
+        .filter(interval -> interval.endMicros() >= minMicros)
+        .map(
+            interval ->
+                new Interval(Math.max(minMicros, interval.startMicros()), interval.endMicros()))
+        .toList();
+  }
+
   private List<Gap> listGaps(List<InputState> inputs, long loadMicros) {
     Map<WriterId, InputState> latestInputs = new LinkedHashMap<>();
     for (InputState input : inputs) {
@@ -72,7 +95,9 @@ final class StartGaps {
     latestInputs.forEach(
         (writer, input) -> {
           List<InputState> predecessors =
-              progress.listInputs().stream().filter(other -> isPredecessor(other, writer)).toList();
+              progress.listInputs().stream()
+                  .filter(other -> isPredecessor(other, writer, input.sinceMicros()))
+                  .toList();
           Interval period = findUncoveredPeriod(loadMicros, input.getStartMicros(), predecessors);
           if (period != null) {
             String reason =
@@ -88,14 +113,15 @@ final class StartGaps {
   }
 
   /**
-   * The inputs of {@code writer} may continue one that has ended, or that an older generation's
-   * writer began. Any other input has records of its own.
+   * An input that {@code writer} began at {@code sinceMicros} may continue an earlier one that has
+   * ended, or one that an older generation's writer began. Any other input has records of its own.
    */
-  private static boolean isPredecessor(InputState input, WriterId writer) {
+  private static boolean isPredecessor(InputState input, WriterId writer, long sinceMicros) {
     WriterId first = input.firstWriter();
     return first != null
         && !first.equals(writer)
-        && (input.ended() || first.generation() < writer.generation());
+        && ((input.ended() && input.sinceMicros() < sinceMicros)
+            || first.generation() < writer.generation());
   }
 
   /** Returns the last period before {@code startMicros} that exceeds max_lag without a delivery. */
