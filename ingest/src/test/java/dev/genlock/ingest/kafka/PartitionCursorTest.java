@@ -143,6 +143,23 @@ class PartitionCursorTest {
     checkReplayOfFutureTimestamps(1000, 7_200_000);
   }
 
+  /** Release 0.2.0 did not raise the base to a row's own created time, and saved no markers. */
+  @Test
+  @ExpectedToFail("replay-after-upgrade-undoes-push")
+  void replayComputesNoLaterTimeThanTheEarlierRelease() {
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    original.assignCreatedMicros(0, NOW_MILLIS, MAX_CREATED_MICROS);
+    long createdMicros = original.assignCreatedMicros(1, NOW_MILLIS, MAX_CREATED_MICROS);
+    original.advanceTo(2);
+    PartitionCursor replay = new PartitionCursor("p", 0, original.getBases());
+
+    replay.assignCreatedMicros(0, NOW_MILLIS, MAX_CREATED_MICROS);
+    replay.tryAcceptCreatedTime(0, (NOW_MILLIS + 120_000) * 1000, MAX_CREATED_MICROS);
+
+    assertThat(replay.assignCreatedMicros(1, NOW_MILLIS, MAX_CREATED_MICROS))
+        .isEqualTo(createdMicros);
+  }
+
   private static void checkReplayOfFutureTimestamps(int recordCount, long intervalMillis) {
     Random random = new Random(20270109);
     long[] timestamps = new long[recordCount];
