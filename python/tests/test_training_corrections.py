@@ -88,6 +88,28 @@ def test_correction_revokes_a_future_row_and_its_replay(join_values):
     assert join_values([(1, 50), (1, 300)], rows, [create_row(5, 20, 1)]) == [1, 2]
 
 
+@pytest.mark.xfail(strict=True, reason="training-serves-row-superseded-by-correction")
+@pytest.mark.parametrize("revokes_correction", [False, True])
+def test_correction_of_a_future_row_ranks_at_its_created_time(join_values, revokes_correction):
+    rows = [create_row(15, 30, -2), create_row(21, 40, 2)]
+    corrections = [create_row(5, 20, 1)]
+    (corrections if revokes_correction else rows).append(create_row(200, 10, -1))
+    lookups = [(1, 35), (1, 45), (1, 300)]
+
+    assert join_values(lookups, rows, corrections) == [1, 2, 2]
+    assert join_values(lookups, rows, corrections, [(18, create_row(18, 32, -3))]) == [1, 2, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="training-serves-row-superseded-by-correction")
+def test_second_correction_keeps_the_rank_of_the_revoking_correction(join_values):
+    future_row_and_replay = [create_row(200, 10, -1), create_row(200, 30, -1)]
+    rows = [*future_row_and_replay, create_row(15, 50, -2), create_row(25, 60, 3)]
+    corrections = [create_row(5, 20, 1), create_row(6, 40, 2)]
+
+    assert join_values([(1, 55), (1, 65)], rows, corrections) == [2, 3]
+    assert join_values([(1, 55), (1, 65)], rows + corrections, corrections) == [2, 3]
+
+
 def test_correction_replaces_a_loaded_row_until_the_next_snapshot(join_values):
     snapshots = [(100, create_row(90, 100, -1)), (200, create_row(80, 200, 2))]
     lookups = [(1, 110), (1, 150), (1, 200)]

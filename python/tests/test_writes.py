@@ -6,6 +6,7 @@ import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -173,6 +174,66 @@ def test_repeat_over_http_keeps_a_later_write(client, read_values, overwrite):
     )
 
     assert read_values(*keys) == [2]
+
+
+@pytest.mark.xfail(strict=True, reason="python-hashes-non-ascii-key")
+@pytest.mark.parametrize("key", ["münchen", "batch ", " batch", "a\tb", "k" * 129])
+def test_key_that_a_header_alters_is_refused(client, read_values, key):
+    client.write_rows("parcels@1", create_rows([940], [1]))
+    rows = create_rows([940], [2])
+
+    for send_change in (
+        partial(client.write_rows, "parcels@1", rows),
+        partial(client.write_rows, "parcels@1", rows, overwrite=True),
+        partial(client.erase_keys, {"parcel": [940]}),
+        partial(client.roll_back_source, "parcels@1"),
+        partial(client.roll_back_deployment, "parcels"),
+    ):
+        with pytest.raises(genlock.GenlockError, match="printable ASCII") as failure:
+            send_change(idempotency_key=key)
+        assert failure.value.code == "INVALID_ARGUMENT"
+
+    assert read_values(940) == [1]
+
+
+def test_repeat_prefix_does_not_count_toward_the_key_length(client, read_values):
+    rows = create_rows([941], [1])
+    client.write_rows("parcels@1", rows, overwrite=True, idempotency_key="k" * 128)
+    client.write_rows("parcels@1", create_rows([941], [2], TIME + timedelta(days=1)))
+
+    client.write_rows("parcels@1", rows, overwrite=True, idempotency_key="repeat-of:" + "k" * 128)
+
+    assert read_values(941) == [2]
+
+
+@pytest.mark.xfail(strict=True, reason="python-hashes-non-ascii-key")
+@pytest.mark.parametrize(
+    ("keys", "created_time"), [([950, 951], TIME.isoformat()), ([952, 952], None)]
+)
+def test_split_write_records_its_key_if_the_first_part_needs_none(
+    client, read_values, monkeypatch, keys, created_time
+):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 5)
+    key = f"mixed {keys[0]}"
+    columns = create_rows(keys, [1, 1], TIME.isoformat()) | {"_created_time": [created_time, None]}
+    client.write_rows("parcels@1", columns, idempotency_key=key)
+    client.write_rows("parcels@1", create_rows(keys[1:], [2]))
+
+    client.write_rows("parcels@1", columns, idempotency_key=key)
+    try:
+        asyncio.run(
+            client._client._connection.call_http(
+                "/v1/sources/parcels/generations/1/rows",
+                {"rows": pa.table(columns).to_pylist()},
+                30,
+                idempotency_key=key,
+            )
+        )
+    except genlock.GenlockError as error:
+        if error.code != "CONFLICT":
+            raise
+
+    assert read_values(keys[1]) == [2]
 
 
 def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeypatch):
