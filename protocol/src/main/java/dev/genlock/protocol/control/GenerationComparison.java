@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  *     {@code historyMicros} applies only to the rows that were created by then.
  * @param receivesHistory whether its initial load, first snapshot or a backlog may still add such
  *     keys
+ * @param backlogToken the token of the last session that opened with {@code receivesHistory}, or 0.
+ *     It shows a backlog that began, and may have ended, between two requests.
  */
 public record GenerationComparison(
     int sourceId,
@@ -36,7 +38,8 @@ public record GenerationComparison(
     long deletionMicros,
     int loadNumber,
     long initialLoadMicros,
-    boolean receivesHistory) {
+    boolean receivesHistory,
+    long backlogToken) {
 
   /**
    * The rows of one other generation that have been missed for longer than the tolerance.

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * no room for a row.
  *
  * <p>A stored row does not say whether the initial load wrote it. So the first scan collects the
- * old keys that only the other generation holds, and any that appear later are required.
+ * old keys that only the other generation holds, and any that appear later are required. A
+ * session's backlog may precede the request that announces it, so that request repeats the
+ * collection.
  */
 final class TableComparison {
   private static final long NONE = Long.MIN_VALUE;
@@ -64,6 +66,7 @@ final class TableComparison {
   private final KeyFilter historyKeys = new KeyFilter();
   private boolean scanCollectsHistory = true;
   private boolean hasUndecidedHistory;
+  private boolean hasUncollectedKeys;
   private GenerationComparison target;
   private GenerationComparison other;
   private @Nullable Table targetRows;
@@ -102,14 +105,17 @@ final class TableComparison {
     boolean decidesHistory =
         hasUndecidedHistory && newTarget.missedFromMicros() > target.missedFromMicros();
     hasUndecidedHistory &= !decidesHistory;
+    boolean collectsBacklog = hasUncollectedKeys && newOther.backlogToken() != other.backlogToken();
+    hasUncollectedKeys &= !collectsBacklog;
     scanCollectsHistory |=
         decidesHistory
+            || collectsBacklog
             || newOther.historyMicros() != other.historyMicros()
             || newTarget.loadNumber() != target.loadNumber()
             || (other.receivesHistory() && (changesRequiredRows || phase == ScanPhase.OTHER_TABLE));
     target = newTarget;
     other = newOther;
-    if (changesRequiredRows || decidesHistory) {
+    if (changesRequiredRows || decidesHistory || collectsBacklog) {
       reset();
     }
   }
@@ -248,6 +254,10 @@ final class TableComparison {
     }
     if (scanCollectsHistory || other.receivesHistory()) {
       collectHistoryKey(key, targetRow, otherRow);
+    } else if (otherRow.isPresent()
+        && mayBeHistory(targetRow, otherRow)
+        && !historyKeys.mayContainKey(key)) {
+      hasUncollectedKeys = true;
     }
     boolean isLacked =
         isAhead(otherRow.eventMicros(), targetRow.eventMicros())
@@ -315,12 +325,16 @@ final class TableComparison {
             || (isOtherLoadLater() && eventMicros <= other.replacedMicros()))
         && (other.sourceId() < target.sourceId()
             ? eventMicros > target.olderFloorMicros()
-            : targetRow.isPresent()
-                || eventMicros > other.historyMicros()
-                || !historyKeys.mayContainKey(key)
-                // Each snapshot creates its rows again, so their created times say nothing.
-                || (eventMicros > other.replacedMicros()
-                    && otherRow.createdMicros() > other.initialLoadMicros()));
+            : !mayBeHistory(targetRow, otherRow) || !historyKeys.mayContainKey(key));
+  }
+
+  private boolean mayBeHistory(StoredRow targetRow, StoredRow otherRow) {
+    return other.sourceId() > target.sourceId()
+        && !targetRow.isPresent()
+        && otherRow.eventMicros() <= other.historyMicros()
+        // Each snapshot creates its rows again, so their created times say nothing.
+        && (otherRow.eventMicros() <= other.replacedMicros()
+            || otherRow.createdMicros() <= other.initialLoadMicros());
   }
 
   /** A key is undecided while the registry's record of missed rows may refer to it. */

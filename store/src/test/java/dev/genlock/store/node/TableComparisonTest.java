@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableComparisonTest {
@@ -56,7 +57,8 @@ class TableComparisonTest {
         NONE,
         0,
         INITIAL_LOAD_MICROS,
-        false);
+        false,
+        0);
   }
 
   private static GenerationComparison createOther(
@@ -72,7 +74,8 @@ class TableComparisonTest {
         deletionMicros,
         1,
         INITIAL_LOAD_MICROS,
-        false);
+        false,
+        0);
   }
 
   private TableComparison startComparison(long maxQueuedBytes) {
@@ -347,7 +350,8 @@ class TableComparisonTest {
             NONE,
             2,
             INITIAL_LOAD_MICROS,
-            false);
+            false,
+            0);
     createdMicros = INITIAL_LOAD_MICROS + 1;
     writeRow(OTHER_ID, 1, 100);
 
@@ -406,7 +410,8 @@ class TableComparisonTest {
             NONE,
             1,
             INITIAL_LOAD_MICROS,
-            true);
+            true,
+            0);
     writeBothTables(1, 200);
     finishComparison();
     writeRow(OTHER_ID, 1, 100);
@@ -416,5 +421,64 @@ class TableComparisonTest {
     writeRow(OTHER_ID, 1, 100);
 
     assertThat(finishComparison().hasMissedRows()).isFalse();
+  }
+
+  private static GenerationComparison createOtherWithBacklog(
+      boolean receivesHistory, long backlogToken) {
+    return new GenerationComparison(
+        OTHER_ID,
+        List.of(),
+        NONE,
+        NONE,
+        NEVER,
+        NEVER,
+        200 * SECOND,
+        NONE,
+        1,
+        INITIAL_LOAD_MICROS,
+        receivesHistory,
+        backlogToken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void backlogThatPrecedesTheNextRequestIsNotMissedWhereasALaterKeyIs(boolean receivesHistory) {
+    other = createOtherWithBacklog(false, 0);
+    writeBothTables(1, 200);
+    finishComparison();
+    writeRow(OTHER_ID, 1, 150);
+
+    other = createOtherWithBacklog(receivesHistory, 7);
+    assertThat(finishComparison().hasMissedRows()).isFalse();
+
+    other = createOtherWithBacklog(false, 7);
+    finishComparison();
+    writeRow(OTHER_ID, 2, 100);
+    assertThat(finishComparison().newestMicros()).isEqualTo(100 * SECOND);
+  }
+
+  @Test
+  void keyThatTheRegistryHasRecordedStaysMissedAfterABacklog() {
+    other = createOtherWithBacklog(false, 0);
+    writeBothTables(1, 200);
+    finishComparison();
+    writeRow(OTHER_ID, 1, 100);
+    target = createTarget(NONE, finishComparison().oldestMicros());
+
+    other = createOtherWithBacklog(true, 7);
+
+    assertThat(finishComparison().newestMicros()).isEqualTo(100 * SECOND);
+  }
+
+  @Test
+  void sessionWithoutOldKeysStartsNoScan() {
+    other = createOtherWithBacklog(false, 0);
+    writeBothTables(1, 200);
+    finishComparison();
+    writeBothTables(2, 300);
+
+    comparison.updateRequest(target, createOtherWithBacklog(true, 7));
+
+    assertThat(comparison.getDifference().complete()).isTrue();
   }
 }

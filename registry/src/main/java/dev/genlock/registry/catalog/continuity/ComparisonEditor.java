@@ -19,6 +19,7 @@ public final class ComparisonEditor {
   private long olderFloorMicros;
   private long firstDeletionNumber;
   private long initialLoadMicros;
+  private long backlogToken;
 
   ComparisonEditor(ProgressEditor progress, long nowMicros) {
     this.progress = progress;
@@ -30,6 +31,7 @@ public final class ComparisonEditor {
     olderFloorMicros = state.olderFloorMicros();
     firstDeletionNumber = state.firstDeletionNumber();
     initialLoadMicros = state.initialLoadMicros();
+    backlogToken = state.backlogToken();
     restatements = state.restatements();
     requiredRounds = new TreeMap<>(state.requiredRounds());
     Successor old = before.successor();
@@ -53,6 +55,7 @@ public final class ComparisonEditor {
         olderFloorMicros,
         firstDeletionNumber,
         initialLoadMicros,
+        backlogToken,
         restatements,
         requiredRounds);
   }
@@ -60,6 +63,13 @@ public final class ComparisonEditor {
   /** Keys that are created from now on are no part of the initial load. */
   public void recordInitialLoad() {
     initialLoadMicros = Math.min(initialLoadMicros, nowMicros);
+  }
+
+  /** Records the {@code token} of a session that has just opened, if it may write a backlog. */
+  public void recordOpenedSession(long token) {
+    if (before.mayReceiveHistory()) {
+      backlogToken = token;
+    }
   }
 
   /** From now on, the rows of older generations that are dated after {@code floorMicros} count. */

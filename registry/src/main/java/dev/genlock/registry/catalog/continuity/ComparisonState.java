@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstDeletionNumber the first data version whose replace load lacked keys which other
  *     generations may hold, or {@link #NEVER}
  * @param initialLoadMicros when its initial load was sealed, or {@link #NEVER}
+ * @param backlogToken the token of the last session that may have written a backlog, or 0
  * @param requiredRounds the round whose deletes it needs, by the number of each generation with
  *     other entities
  */
@@ -24,12 +25,13 @@ public record ComparisonState(
     long olderFloorMicros,
     long firstDeletionNumber,
     long initialLoadMicros,
+    long backlogToken,
     Restatements restatements,
     SortedMap<Integer, Integer> requiredRounds) {
   public static final long NEVER = Long.MAX_VALUE;
   static final ComparisonState EMPTY =
       new ComparisonState(
-          List.of(), List.of(), NEVER, NEVER, NEVER, Restatements.NONE, new TreeMap<>());
+          List.of(), List.of(), NEVER, NEVER, NEVER, 0, Restatements.NONE, new TreeMap<>());
 
   public @Nullable MissedRows findMissedRows(int generation) {
     return missedRows.stream()

@@ -53,6 +53,7 @@ public final class WriterManager {
     WriterId writerId = new WriterId(request.generation(), writer.name());
     InputManager.editFedInputs(
         editor, editor.getSource(sourceId), inputs -> inputs.openWriter(writerId));
+    recordOpenedSession(editor, sourceId, token);
     WriterState.Checkpoint checkpoint = writer.checkpoint();
     List<CreatedTimeBase> bases = new ArrayList<>(listCreatedTimeBases(editor, request.source()));
     if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
@@ -82,6 +83,15 @@ public final class WriterManager {
         checkpoint == null && editor.getProgress(sourceId).deliveries() != null
             ? computeDeliveredPositions(editor, editor.getSource(sourceId))
             : null);
+  }
+
+  private static void recordOpenedSession(CatalogEditor editor, int sourceId, long token) {
+    for (int fedId : SourceManager.getFedIds(editor.getSource(sourceId))) {
+      if (editor.getProgress(fedId).deliveries() != null) {
+        editor.editProgress(
+            fedId, progress -> progress.editComparison(c -> c.recordOpenedSession(token)));
+      }
+    }
   }
 
   private static Map<String, Long> computeDeliveredPositions(

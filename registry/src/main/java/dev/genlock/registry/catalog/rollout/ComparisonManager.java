@@ -337,7 +337,8 @@ public final class ComparisonManager {
         served.number(),
         state.initialLoadMicros(),
         editor.getProgress(source.id()).mayReceiveHistory()
-            || (served.number() == 0 && source.findStagedVersion() != null));
+            || (served.number() == 0 && source.findStagedVersion() != null),
+        state.backlogToken());
   }
 
   private static List<Integer> listSameKeyIds(CatalogEditor editor, SourceGeneration target) {
