@@ -173,7 +173,22 @@ public final class GuardedGrpc implements RpcType {
             @Override
             public AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
                 throws RaftLogIOException {
+              if (!heartbeat && !needsSnapshot) {
+                repeatUnacknowledgedEntry();
+              }
               return super.newAppendEntriesRequest(callId, heartbeat || needsSnapshot);
+            }
+
+            // In Ratis 3.2.2 only a later entry replaces a lost reply, but a new leader appends
+            // none until its first has committed.
+            private void repeatUnacknowledgedEntry() {
+              long lastIndex = getRaftLog().getNextIndex() - 1;
+              if (!division.getInfo().isLeaderReady()
+                  && !hasPendingDataRequests()
+                  && follower.getNextIndex() > lastIndex
+                  && follower.getMatchIndex() < lastIndex) {
+                follower.setNextIndex(lastIndex);
+              }
             }
 
             @Override

@@ -17,9 +17,11 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delays single steps of an election, as a lack of CPU does. */
+@Isolated("Injected code runs in every Ratis server of the process")
 class StarvedElectionTest {
   private static final String BEFORE_APPEND = "RaftServerImpl.appendEntries";
   private static final String AFTER_APPEND = BEFORE_APPEND + ".logComplete";
@@ -27,7 +29,6 @@ class StarvedElectionTest {
   @TempDir Path root;
 
   @Test
-  @ExpectedToFail("lost-reply-stalls-new-leader")
   void leaderBecomesReadyAfterTheRepliesToItsFirstEntryWereLost() throws IOException {
     Set<Object> failedIds = ConcurrentHashMap.newKeySet();
     Set<Thread> failingThreads = ConcurrentHashMap.newKeySet();
