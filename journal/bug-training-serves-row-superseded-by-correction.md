@@ -6,4 +6,6 @@
 
 **Cause.** A store ranks the correction of a future row at its arrival. `AsOfIndex` never sees a revoked row, so it ranked the correction at its event time.
 
+**Fix.** The first correction that revokes a row ranks no lower than its created time. Later corrections inherit that rank, as in a store, even after a replay of the revoked row.
+
 **Test.** `test_correction_of_a_future_row_ranks_at_its_created_time`, `test_second_correction_keeps_the_rank_of_the_revoking_correction`.

@@ -88,7 +88,6 @@ def test_correction_revokes_a_future_row_and_its_replay(join_values):
     assert join_values([(1, 50), (1, 300)], rows, [create_row(5, 20, 1)]) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="training-serves-row-superseded-by-correction")
 @pytest.mark.parametrize("revokes_correction", [False, True])
 def test_correction_of_a_future_row_ranks_at_its_created_time(join_values, revokes_correction):
     rows = [create_row(15, 30, -2), create_row(21, 40, 2)]
@@ -100,7 +99,6 @@ def test_correction_of_a_future_row_ranks_at_its_created_time(join_values, revok
     assert join_values(lookups, rows, corrections, [(18, create_row(18, 32, -3))]) == [1, 2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="training-serves-row-superseded-by-correction")
 def test_second_correction_keeps_the_rank_of_the_revoking_correction(join_values):
     future_row_and_replay = [create_row(200, 10, -1), create_row(200, 30, -1)]
     rows = [*future_row_and_replay, create_row(15, 50, -2), create_row(25, 60, 3)]

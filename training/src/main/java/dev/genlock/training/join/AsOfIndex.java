@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -135,8 +136,9 @@ final class AsOfIndex {
    *
    * @param corrections in the order of their effect. The key and visibility time of each must be
    *     among the lookups.
+   * @param revokesRow matches the corrections that replaced a row dated in the future
    */
-  void finish(List<HistoryRow> corrections) {
+  void finish(List<HistoryRow> corrections, Predicate<HistoryRow> revokesRow) {
     Map<Integer, List<HistoryRow>> correctionsBySlot =
         corrections.stream()
             .collect(
@@ -153,18 +155,22 @@ final class AsOfIndex {
           keepGreater(snapshotRows, slot, snapshotRows.get(slot - 1));
         }
         for (HistoryRow correction : correctionsBySlot.getOrDefault(slot, List.of())) {
-          applyCorrection(slot, correction, ++correctionCount);
+          applyCorrection(slot, correction, ++correctionCount, revokesRow.test(correction));
         }
       }
     }
   }
 
-  /** As in a store, a correction ranks just above the row that it replaces. */
-  private void applyCorrection(int slot, HistoryRow correction, int number) {
+  /**
+   * As in a store, a correction ranks just above the row that it replaces, and no lower than its
+   * arrival if it revokes that row.
+   */
+  private void applyCorrection(int slot, HistoryRow correction, int number, boolean revokesRow) {
     Row served = findServedRow(slot);
     long orderMicros =
         Math.max(
-            correction.getEventMicros(), served == null ? Long.MIN_VALUE : served.orderMicros());
+            revokesRow ? correction.getVisibleFromMicros() : correction.getEventMicros(),
+            served == null ? Long.MIN_VALUE : served.orderMicros());
     keepGreater(writtenRows, slot, new Row(correction.bytes(), Layer.NONE, 0, orderMicros, number));
     Row loaded = snapshotRows.get(slot);
     if (loaded != null && orderMicros <= loaded.layer().asOfMicros()) {

@@ -4,12 +4,16 @@ import dev.genlock.core.image.TimeLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +22,8 @@ import java.util.stream.Stream;
  */
 final class CorrectionHistory {
   private record KeyAndTime(ByteBuffer key, long eventMicros) {}
+
+  private record Arrival(ByteBuffer key, long createdMicros) {}
 
   private final Collection<HistoryRow> corrections;
 
@@ -65,6 +71,27 @@ final class CorrectionHistory {
         .filter(rows -> rows.stream().noneMatch(this::isRevoked))
         .flatMap(List::stream)
         .toList();
+  }
+
+  /**
+   * Matches the corrections that were the first to revoke a row. A store drops the replay of a
+   * revoked row, so no later correction finds it. Must be called after the last {@link #deferRow}.
+   */
+  synchronized Predicate<HistoryRow> findRevokingCorrections() {
+    List<HistoryRow> originalRows = new ArrayList<>(corrections);
+    for (List<HistoryRow> rows : deferredRows.values()) {
+      originalRows.add(
+          Collections.min(rows, Comparator.comparingLong(HistoryRow::getCreatedMicros)));
+    }
+    Set<Arrival> arrivals = new HashSet<>();
+    for (HistoryRow row : originalRows) {
+      streamCreatedTimes(row)
+          .filter(micros -> row.getCreatedMicros() < micros)
+          .min(Comparator.naturalOrder())
+          .ifPresent(micros -> arrivals.add(new Arrival(ByteBuffer.wrap(row.key()), micros)));
+    }
+    return row ->
+        arrivals.contains(new Arrival(ByteBuffer.wrap(row.key()), row.getCreatedMicros()));
   }
 
   private boolean isRevoked(HistoryRow row) {

@@ -188,7 +188,7 @@ public final class TrainingSetBuilder {
     reader.readHistory(source.history(), correctionHistory, index);
     warnings.addAll(reader.getWarnings());
     historyRowCount += reader.getRowCount();
-    index.finish(corrections);
+    index.finish(corrections, correctionHistory.findRevokingCorrections());
     return index;
   }
 
