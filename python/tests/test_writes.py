@@ -63,7 +63,7 @@ def create_rows(keys, values, time=TIME):
 def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatch, overwrite):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
     keys = [10 + overwrite, 20 + overwrite]
-    options = {"overwrite": overwrite, "idempotency_key": f"clé {overwrite}"}
+    options = {"overwrite": overwrite, "idempotency_key": f"split {overwrite}"}
     client.write_rows("parcels@1", create_rows(keys, [1, 1]), **options)
     client.write_rows("parcels@1", create_rows(keys, [2, 2], TIME + timedelta(days=overwrite)))
 
@@ -176,7 +176,6 @@ def test_repeat_over_http_keeps_a_later_write(client, read_values, overwrite):
     assert read_values(*keys) == [2]
 
 
-@pytest.mark.xfail(strict=True, reason="python-hashes-non-ascii-key")
 @pytest.mark.parametrize("key", ["münchen", "batch ", " batch", "a\tb", "k" * 129])
 def test_key_that_a_header_alters_is_refused(client, read_values, key):
     client.write_rows("parcels@1", create_rows([940], [1]))
@@ -206,7 +205,6 @@ def test_repeat_prefix_does_not_count_toward_the_key_length(client, read_values)
     assert read_values(941) == [2]
 
 
-@pytest.mark.xfail(strict=True, reason="python-hashes-non-ascii-key")
 @pytest.mark.parametrize(
     ("keys", "created_time"), [([950, 951], TIME.isoformat()), ([952, 952], None)]
 )

@@ -1,12 +1,12 @@
 """Lists and rolls back the data versions of a source generation."""
 
 import time
-import uuid
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
 from genlock._connection import Connection
 from genlock._errors import GenlockError, add_retry_advice, create_argument_error
+from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._proto import feature_service_pb2 as messages
 from genlock._writes import parse_source
 
@@ -85,7 +85,7 @@ async def roll_back_source(
         generation=generation,
         to=to,
         dry_run=dry_run,
-        idempotency_key=idempotency_key or str(uuid.uuid4()),
+        idempotency_key=resolve_idempotency_key(idempotency_key),
     )
     while True:
         remaining_seconds = max(0.0, deadline - time.monotonic())

@@ -1,7 +1,6 @@
 """Erases the rows of entity keys."""
 
 import time
-import uuid
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -9,6 +8,7 @@ from numbers import Integral
 
 from genlock._connection import Connection
 from genlock._errors import GenlockError, create_argument_error
+from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._proto import feature_service_pb2 as messages
 
 KeysByEntity = Mapping[str, Iterable[int | str]]
@@ -41,7 +41,7 @@ async def erase_keys(
 ) -> Erasure:
     deadline = time.monotonic() + timeout
     request = messages.EraseKeysRequest(
-        wait=wait, dry_run=dry_run, idempotency_key=idempotency_key or str(uuid.uuid4())
+        wait=wait, dry_run=dry_run, idempotency_key=resolve_idempotency_key(idempotency_key)
     )
     for entity, values in keys.items():
         if isinstance(values, str | bytes) or not isinstance(values, Iterable):

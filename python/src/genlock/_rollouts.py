@@ -3,7 +3,6 @@
 import json
 import os
 import time
-import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +10,7 @@ from typing import Any, TypeAlias
 
 from genlock._connection import Connection
 from genlock._errors import GenlockError, add_retry_advice, create_argument_error
+from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._manifest import Manifest
 
 DEFAULT_APPLY_TIMEOUT = 900.0
@@ -123,7 +123,7 @@ async def change_routes(
 async def _send_change(
     connection: Connection, path: str, body: dict[str, Any], options: ChangeOptions
 ) -> Any:
-    key = options.idempotency_key or str(uuid.uuid4())
+    key = resolve_idempotency_key(options.idempotency_key)
     try:
         path += "?dry_run=true" if options.dry_run else ""
         return await connection.call_http(path, body, options.timeout, idempotency_key=key)

@@ -2,7 +2,6 @@
 
 import hashlib
 import re
-import uuid
 from collections.abc import Iterator
 from itertools import accumulate
 from typing import Any
@@ -14,6 +13,7 @@ import pyarrow.compute as pc
 from genlock._columns import pack_column
 from genlock._connection import Connection
 from genlock._errors import GenlockError, add_retry_advice, create_argument_error
+from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._inputs import Columns, convert_columns
 from genlock._proto import feature_service_pb2 as messages
 
@@ -60,16 +60,18 @@ async def write_rows(
     table = pa.table(convert_columns(rows))
     template.correction_row_count = table.num_rows if overwrite else 0
     parts = list(_split_rows(table))
-    key = idempotency_key or (str(uuid.uuid4()) if overwrite else None)
-    prefix = _REPEAT_PREFIX if overwrite and key and key.startswith(_REPEAT_PREFIX) else ""
-    original_key = (key or "").removeprefix(prefix)
-    repeat_key = _REPEAT_PREFIX + original_key if overwrite else key
+    prefix = (
+        _REPEAT_PREFIX if overwrite and (idempotency_key or "").startswith(_REPEAT_PREFIX) else ""
+    )
+    key = resolve_idempotency_key(idempotency_key, prefix) if idempotency_key or overwrite else ""
+    repeat_key = _REPEAT_PREFIX + key if overwrite else key
+    unhashed_key_index = 0
     # A gateway may ignore a generated key: the repeat of that correction is then refused.
     method = "WriteKeyedRows" if idempotency_key else "WriteRows"
 
     async def send_part(part: pa.Table, first_index: int, dry_run: bool) -> Any:
         request = _create_request(template, part, dry_run)
-        part_key = prefix + _derive_part_key(original_key, first_index) if key else None
+        part_key = prefix + _derive_part_key(key, first_index, unhashed_key_index) if key else None
         try:
             reply = await connection.call(
                 method, request, timeout, is_change=not dry_run, idempotency_key=part_key
@@ -94,6 +96,15 @@ async def write_rows(
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
         if key:
+            # The gateway records no key for a plain write whose rows all have a created time.
+            unhashed_key_index = next(
+                (
+                    index
+                    for part, index in zip(parts, first_indexes, strict=True)
+                    if overwrite or _lacks_created_time(part)
+                ),
+                0,
+            )
             template.record_key = True
             for part, first_index in zip(parts, first_indexes, strict=True):
                 await send_part(part, first_index, dry_run=True)
@@ -107,9 +118,14 @@ async def write_rows(
     return result
 
 
-def _derive_part_key(key: str, first_index: int) -> str:
-    """The first part has ``key`` itself, as in other interfaces, unless no header can hold it."""
-    if first_index == 0 and key == key.strip() and re.fullmatch("[ -~]{1,128}", key):
+def _lacks_created_time(part: pa.Table) -> bool:
+    has_column = "_created_time" in part.column_names
+    return bool(part["_created_time"].null_count if has_column else part.num_rows)
+
+
+def _derive_part_key(key: str, first_index: int, unhashed_key_index: int) -> str:
+    """The part at ``unhashed_key_index`` has ``key`` itself, which other interfaces look up."""
+    if first_index == unhashed_key_index:
         return key
     return hashlib.sha256(f"{first_index}:{key!r}".encode()).hexdigest()
 
