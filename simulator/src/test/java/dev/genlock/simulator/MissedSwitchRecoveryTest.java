@@ -3,12 +3,18 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureReader;
+import dev.genlock.client.ReplaceLoad;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
@@ -81,7 +87,82 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
         .isEqualTo("LOADED");
   }
 
+  @Test
+  @ExpectedToFail("recover-drops-old-snapshot-rows")
+  void recoveredReplicaRestoresSnapshotRowsThatPrecedeAnEarlierRetention() {
+    startCluster(3);
+    applyVisitsRetention("1d");
+    SourceWriter visits = awaitResult(client.openWriterAsync("visits", 1, null));
+    awaitResult(visits.writeAsync(createRows(0, 1, "value")));
+    applyVisitsRetention("30d");
+    replaceVisits(getNow().minus(Duration.ofDays(5)), "restored");
+    replaceVisits(getNow(), "undone");
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    callAdmin(new AdminRequest.RollBackSource("visits", 1, null));
+    runForMillis(5000);
+
+    assertRecoveryKeepsWrittenRows("visits@1");
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("visits_view", 2));
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).isPresent(0))
+        .as("the row of the restored snapshot")
+        .isTrue();
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).getString(0))
+        .isEqualTo("restored");
+  }
+
+  @Test
+  @ExpectedToFail("recover-turns-undone-load-into-writes")
+  void recoveredReplicaDropsAnUndoneLoadAfterTwoMissedRollbacks() {
+    startCluster(3);
+    replaceRows(getNow());
+    replaceRows(getNow());
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    for (int number : new int[] {1, 0}) {
+      callAdmin(new AdminRequest.RollBackSource("orders", 1, number));
+      runForMillis(5000);
+    }
+
+    assertRecoveryKeepsWrittenRows();
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).isPresent(0))
+        .as("the row of the undone loads")
+        .isFalse();
+  }
+
+  private void applyVisitsRetention(String retention) {
+    String definitions =
+        """
+        entities: [{name: customer, key: id, type: int64}]
+        sources:
+          - {name: visits, entities: [customer], timestamp_field: time, initial_load: none,
+             max_lag: never, retention: %1$s, columns: [{name: text, type: string}]}
+        views:
+          - {name: visits_view, source: visits, max_staleness: %1$s, features: [{name: text, type: string}]}
+        """
+            .formatted(retention);
+    callAdmin(
+        new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("b.yaml", definitions))));
+    runForMillis(5000);
+  }
+
+  private void replaceVisits(Instant eventTime, String text) {
+    SourceWriter visits = awaitResult(client.openWriterAsync("visits", 1, null));
+    AdminRequest.BeginReplace request =
+        new AdminRequest.BeginReplace("visits", 1, getNow(), eventTime, 1, 0, 1.0, List.of());
+    ReplaceLoad load =
+        awaitResult(
+            client.getDataVersionClient().beginReplaceAsync(visits, request, AdminOptions.DEFAULT));
+    awaitResult(load.writeAsync(List.of(Map.of("id", -1, "time", eventTime, "text", text))));
+    awaitResult(load.sealAsync());
+  }
+
   private void assertRecoveryKeepsWrittenRows() {
+    assertRecoveryKeepsWrittenRows("orders@1");
+  }
+
+  private void assertRecoveryKeepsWrittenRows(String outdatedSource) {
     getStore(1).getHost().stopProcess(false);
     getStore(2).getHost().stopProcess(false);
     getStore(3).start();
@@ -89,7 +170,9 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
     for (int shardId : cluster.getImage().rosters().keySet()) {
       assertThat(callAdmin(new AdminRequest.RecoverShard(shardId)).warnings())
-          .anyMatch(warning -> warning.contains("missed a replace load or rollback of orders@1"));
+          .anyMatch(
+              warning ->
+                  warning.contains("missed a replace load or rollback of " + outdatedSource));
     }
     runForMillis(10_000);
     for (int key = 0; key < KEY_COUNT; key++) {
