@@ -8,6 +8,6 @@
 
 **Fix.** It counts both kinds.
 
-**Test.** Only the tester's script; the project has none.
+**Test.** `TopicReaderTest.markerLimitCoversBothKindsOfFutureRangeMarkers`, which fails without the fix.
 
 **Cost.** A topic keeps about 330 ranges.

@@ -49,7 +49,7 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @ValueSource(booleans = {false, true})
   void recoveredReplicaRestoresItsArchivedRows(boolean isRollback) {
     startCluster(3);
-    replaceRows(getNow());
+    replaceRows(getNow(), 1.0);
     getStore(3).getHost().stopProcess(false);
     runForMillis(5000);
     if (isRollback) {
@@ -75,7 +75,7 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     callAdmin(new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("b.yaml", view))));
     runForMillis(5000);
     replaceRows();
-    replaceRows(getNow());
+    replaceRows(getNow(), 1.0);
     getStore(3).getHost().stopProcess(false);
     runForMillis(5000);
     callAdmin(new AdminRequest.RollBackSource("orders", 1, null));
@@ -115,8 +115,8 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @ExpectedToFail("recover-turns-undone-load-into-writes")
   void recoveredReplicaDropsAnUndoneLoadAfterTwoMissedRollbacks() {
     startCluster(3);
-    replaceRows(getNow());
-    replaceRows(getNow());
+    replaceRows(getNow(), 1.0);
+    replaceRows(getNow(), null);
     getStore(3).getHost().stopProcess(false);
     runForMillis(5000);
     for (int number : new int[] {1, 0}) {

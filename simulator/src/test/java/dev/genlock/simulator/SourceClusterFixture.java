@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 
 /** A simulated cluster of any size with one source and its view, for scripted faults. */
@@ -107,17 +108,18 @@ abstract class SourceClusterFixture {
 
   /** Serves a snapshot of one other key that is older than all written rows. */
   void replaceRows() {
-    replaceRows(getNow().minusSeconds(3600));
+    replaceRows(getNow().minusSeconds(3600), null);
   }
 
-  void replaceRows(Instant asOf) {
+  void replaceRows(Instant asOf, @Nullable Double maxDeleteFraction) {
     ReplaceLoad load =
         awaitResult(
             client
                 .getDataVersionClient()
                 .beginReplaceAsync(
                     writer,
-                    new AdminRequest.BeginReplace("orders", 1, asOf, asOf, 1, 0, 1.0, List.of()),
+                    new AdminRequest.BeginReplace(
+                        "orders", 1, asOf, asOf, 1, 0, maxDeleteFraction, List.of()),
                     AdminOptions.DEFAULT));
     awaitResult(load.writeAsync(List.of(Map.of("id", -1, "time", asOf, "text", "loaded"))));
     runWhenStaged.run();

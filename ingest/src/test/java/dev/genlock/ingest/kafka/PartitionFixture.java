@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** A partition, the classes of an ingest node that order its records, and a store in memory. */
 final class PartitionFixture {
   private static final long CLUSTER_MICROS = 1_900_000_000_000_000L;
-  private static final SourceDefinition SOURCE =
+  static final SourceDefinition SOURCE =
       new SourceDefinition(
           "stats",
           List.of(new EntityDefinition("store", "id", ValueType.STRING)),

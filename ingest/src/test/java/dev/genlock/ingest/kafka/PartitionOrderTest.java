@@ -20,17 +20,65 @@ class PartitionOrderTest {
   private static final long MICROS = MILLIS * 1000;
   private static final List<String> KEYS = List.of("a", "b", "without_created_time");
 
+  /** The seeds below 1000 that show mid-log-writer-misorders-rows. */
+  private static final List<Integer> MISORDERED_SEEDS = List.of(5, 28, 313, 451, 583, 794);
+
+  /** The offset from which a new writer reads. */
+  private enum WriterStart {
+    LOG_START,
+    RANDOM_OFFSET
+  }
+
   @Test
   void offsetOrdersDeletesAcrossRestartsAndReplays() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      checkSeed(seed, false);
+      checkSeed(seed, false, WriterStart.LOG_START);
     }
+  }
+
+  @Test
+  void offsetOrdersDeletesIfWritersStartWithinTheLog() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      if (!MISORDERED_SEEDS.contains(seed)) {
+        checkSeed(seed, false, WriterStart.RANDOM_OFFSET);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("mid-log-writer-misorders-rows")
+  void offsetOrdersRowsIfWritersStartAfterTheirDelete() {
+    MISORDERED_SEEDS.forEach(seed -> checkSeed(seed, false, WriterStart.RANDOM_OFFSET));
+  }
+
+  @Test
+  @ExpectedToFail("mid-log-writer-misorders-rows")
+  void secondRowSupersedesTheFirstIfAWriterStartsAfterTheirDelete() {
+    checkSecondRowOfNewWriter(2);
+  }
+
+  @Test
+  void secondRowSupersedesTheFirstIfAWriterStartsAtTheirDelete() {
+    checkSecondRowOfNewWriter(0);
+  }
+
+  @Test
+  void offsetOrdersRowsWithEqualCreatedTimesAfterADelete() {
+    PartitionFixture partition = new PartitionFixture(false);
+    partition.getLog().add(new LogRecord("b", MILLIS + 19_000, null, null));
+    partition.getLog().add(new LogRecord("a", MILLIS, null, null));
+    partition.getLog().add(new LogRecord("a", MILLIS, MICROS, MICROS));
+    partition.getLog().add(new LogRecord("a", MILLIS, MICROS, MICROS));
+
+    partition.copyBatch(4);
+
+    assertThat(partition.readValues()).isEqualTo(Map.of("a", 3L));
   }
 
   @Test
   void offsetOrdersDeletesIfOnlyTheStoreHasTheEarlierRecords() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      checkSeed(seed, true);
+      checkSeed(seed, true, WriterStart.RANDOM_OFFSET);
     }
   }
 
@@ -101,7 +149,21 @@ class PartitionOrderTest {
     }
   }
 
-  private static void checkSeed(int seed, boolean forgetsRecords) {
+  private static void checkSecondRowOfNewWriter(int startOffset) {
+    PartitionFixture partition = new PartitionFixture(false);
+    copyWithRestarts(
+        partition,
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS + 1, MICROS, MICROS + 100));
+    partition.getLog().add(new LogRecord("a", MILLIS + 1, MICROS, MICROS + 200));
+
+    partition.startNewWriter(startOffset);
+    partition.copyBatch(3);
+
+    assertThat(partition.readValues()).isEqualTo(Map.of("a", 2L));
+  }
+
+  private static void checkSeed(int seed, boolean forgetsRecords, WriterStart writerStart) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     PartitionFixture partition = new PartitionFixture(forgetsRecords);
     List<LogRecord> log = partition.getLog();
@@ -124,7 +186,9 @@ class PartitionOrderTest {
         case 0, 1, 2, 3 -> partition.restartNode();
         case 4 ->
             partition.startNewWriter(
-                forgetsRecords ? random.nextInt(partition.getCheckpointOffset() + 1) : 0);
+                writerStart == WriterStart.RANDOM_OFFSET
+                    ? random.nextInt(partition.getCheckpointOffset() + 1)
+                    : 0);
         default -> {}
       }
     }
