@@ -153,6 +153,16 @@ class LastingFaultTest extends SourceClusterFixture {
     assertWritesSucceedWithin(20_000);
   }
 
+  /** The write's first attempt times out after 5 s, and the probe after another 3 s. */
+  @Test
+  @ExpectedToFail("pending-write-ignores-failed-probe")
+  void pendingWriteIsProxiedAsSoonAsTheProbeFails() {
+    startCluster(3);
+    cluster.network.blockPort(getStore(1).getClientAddress());
+
+    assertWritesSucceedWithin(9000);
+  }
+
   @Test
   void scanAvoidsANodeWhoseClientPortIsBlocked() {
     startCluster(3);
