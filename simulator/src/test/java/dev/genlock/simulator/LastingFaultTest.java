@@ -155,7 +155,6 @@ class LastingFaultTest extends SourceClusterFixture {
 
   /** The write's first attempt times out after 5 s, and the probe after another 3 s. */
   @Test
-  @ExpectedToFail("pending-write-ignores-failed-probe")
   void pendingWriteIsProxiedAsSoonAsTheProbeFails() {
     startCluster(3);
     cluster.network.blockPort(getStore(1).getClientAddress());
@@ -213,6 +212,21 @@ class LastingFaultTest extends SourceClusterFixture {
       assertThat(cluster.getImage().isLive("store-1") && cluster.getImage().isLive("store-4"))
           .as("both ends of the cut link are live after %d s", 20 + second)
           .isFalse();
+    }
+  }
+
+  @Test
+  void excludedNodeReturnsWhenItsPeerLosesItsLastLink() {
+    startCluster(3);
+    cutLink(getStore(1).getHost(), getStore(2).getHost());
+    writeForSeconds(4);
+    assertThat(cluster.getImage().isLive("store-1")).isFalse();
+
+    cutLink(getStore(3).getHost(), getStore(2).getHost());
+    writeForSeconds(10);
+
+    for (int second = 0; second < 30; second++) {
+      assertWritesSucceedWithin(1000);
     }
   }
 
@@ -328,6 +342,21 @@ class LastingFaultTest extends SourceClusterFixture {
     getStore(2).start();
 
     assertWritesSucceedWithin(20_000);
+  }
+
+  @Test
+  void reshardCausesNoExclusionWhileOnlyTwoNodesAreLive() {
+    startCluster(3);
+    new RandomPlacement(cluster).startReshard(1, 12);
+    runUntil(() -> cluster.getImage().keyspaces().get(1).reshard() != null);
+    getStore(3).getHost().stopProcess(false);
+    cutFromPeers(getStore(2));
+    writeForSeconds(8);
+    assertThat(cluster.getImage().isLive("store-1")).isTrue();
+
+    getStore(3).start();
+
+    assertWritesSucceedWithin(3000);
   }
 
   @Test

@@ -25,6 +25,10 @@ public final class ProxyFallback {
   private final ClientContext context;
   private final Supplier<@Nullable Route> findRoute;
   private final Map<Long, Consumer<ClientReply.Body>> proxiedCallbacks = new LinkedHashMap<>();
+
+  /** The callbacks of the direct requests that another node could pass on. */
+  private final Map<Long, Consumer<ClientReply.Body>> directCallbacks = new LinkedHashMap<>();
+
   private long nextRequestNumber;
   private boolean isProbing;
 
@@ -43,18 +47,23 @@ public final class ProxyFallback {
 
   void sendRequest(
       ClientRequest.Body body, long timeoutNanos, Consumer<ClientReply.Body> callback) {
-    Route route =
-        body instanceof ClientRequest.PrimaryRequest && isUnreachable() ? findRoute.get() : null;
-    if (route == null) {
+    if (!(body instanceof ClientRequest.PrimaryRequest)) {
       sendDirectRequest(body, timeoutNanos, callback);
       return;
     }
     long requestNumber = nextRequestNumber++;
+    Route route = isUnreachable() ? findRoute.get() : null;
+    if (route == null) {
+      directCallbacks.put(requestNumber, callback);
+      sendDirectRequest(
+          body, timeoutNanos, reply -> completeRequest(directCallbacks, requestNumber, reply));
+      return;
+    }
     proxiedCallbacks.put(requestNumber, callback);
     route.proxyLink.sendRequest(
         ClientRequest.Proxy.wrapRequest(route.destinationId, body),
         timeoutNanos,
-        reply -> completeRequest(requestNumber, reply));
+        reply -> completeRequest(proxiedCallbacks, requestNumber, reply));
     startProbe();
   }
 
@@ -74,11 +83,18 @@ public final class ProxyFallback {
         });
   }
 
-  private void completeRequest(long requestNumber, ClientReply.Body reply) {
-    Consumer<ClientReply.Body> callback = proxiedCallbacks.remove(requestNumber);
+  private static void completeRequest(
+      Map<Long, Consumer<ClientReply.Body>> callbacks, long requestNumber, ClientReply.Body reply) {
+    Consumer<ClientReply.Body> callback = callbacks.remove(requestNumber);
     if (callback != null) {
       callback.accept(reply);
     }
+  }
+
+  private void failRequests(Map<Long, Consumer<ClientReply.Body>> callbacks, String reason) {
+    ClientReply.Failure failure =
+        new ClientReply.Failure(ErrorCode.UNAVAILABLE, link.describeFailure(reason), 0);
+    List.copyOf(callbacks.keySet()).forEach(number -> completeRequest(callbacks, number, failure));
   }
 
   private void startProbe() {
@@ -86,18 +102,23 @@ public final class ProxyFallback {
       isProbing = true;
       long receivedNanos = link.getLastReceivedNanos();
       link.sendDirectRequest(
-          new ClientRequest.Ping(), NodeLink.PING_TIMEOUT_NANOS, reply -> endProbe(receivedNanos));
+          new ClientRequest.Ping(),
+          NodeLink.PING_TIMEOUT_NANOS,
+          reply -> endProbe(receivedNanos, reply));
     }
   }
 
-  private void endProbe(long previousReceivedNanos) {
+  private void endProbe(long previousReceivedNanos, ClientReply.Body reply) {
     silentSinceNanos = previousReceivedNanos;
     if (!isUnreachable()) {
       // The fault that has just ended may have lost them, and a retry is faster than their timeout.
-      ClientReply.Failure failure =
-          new ClientReply.Failure(
-              ErrorCode.UNAVAILABLE, link.describeFailure("no reply through another node"), 0);
-      List.copyOf(proxiedCallbacks.keySet()).forEach(number -> completeRequest(number, failure));
+      failRequests(proxiedCallbacks, "no reply through another node");
+    } else if (reply instanceof ClientReply.Failure failure
+        && failure.code() == ErrorCode.TIMEOUT
+        && !directCallbacks.isEmpty()
+        && findRoute.get() != null) {
+      // Their retries use the proxy. A closed connection fails them itself, with its own reason.
+      failRequests(directCallbacks, "no reply to a request or to the ping after it");
     }
     context.loop.schedule(
         PROBE_INTERVAL_NANOS,

@@ -111,7 +111,7 @@ final class StallReportTracker {
    */
   boolean isUnreachable(String nodeId, ClusterImage image) {
     Set<String> silentIds = listSuspects(nodeId);
-    silentIds.removeIf(id -> !image.isLive(id));
+    silentIds.removeIf(id -> !image.isLive(id) || isSuspectedByAllPeers(id, image));
     if (silentIds.isEmpty()) {
       return false;
     }
@@ -125,6 +125,16 @@ final class StallReportTracker {
                     ? roster.durable().contains(nodeId)
                     : health.findIntactDurable(roster).size() < roster.getMajority()
                         && !silentIds.contains(roster.primary()));
+  }
+
+  /**
+   * Returns whether every other node names {@code nodeId}. It is then the faulty end of each link,
+   * and can be excluded only after the other ends have returned. One link identifies neither end.
+   */
+  private boolean isSuspectedByAllPeers(String nodeId, ClusterImage image) {
+    return image.nodes().size() > 2
+        && image.nodes().keySet().stream()
+            .allMatch(id -> id.equals(nodeId) || listSuspects(id).contains(nodeId));
   }
 
   int countRecentExclusions(long nowNanos) {
@@ -246,11 +256,11 @@ final class StallReportTracker {
               roster.durable(),
               roster.readers().stream().map(Roster.Reader::nodeId).toList(),
               roster.target().voters(),
-              roster.target().caches())
+              roster.target().caches(),
+              listImportingPrimaries(image, roster))
           .flatMap(List::stream)
           .filter(nodeId -> canSpareDurable || !roster.durable().contains(nodeId))
           .forEach(removable::add);
-      removable.addAll(listImportingPrimaries(image, roster));
     }
     reports.removeIf(
         report ->
