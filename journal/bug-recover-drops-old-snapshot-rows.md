@@ -6,4 +6,6 @@
 
 **Cause.** The [merge of a recovered replica's archives](bug-recover-empties-shard-after-missed-rollback.md) applied the generation's expiry floor. A rollback applies the archived version's own floor, which leaves the image with that version.
 
+**Fix.** The image [keeps the removed version's record](bug-recover-turns-undone-load-into-writes.md), and a later change of the retention raises its floor. After a missed rollback, `MergeInput` applies each archive's own floor. `salvage` uses the same class.
+
 **Test.** `MissedSwitchRecoveryTest.recoveredReplicaRestoresSnapshotRowsThatPrecedeAnEarlierRetention`.

@@ -13,4 +13,4 @@ After a missed rollback or load with an earlier as-of time, it also merges the w
 
 **Cost.** The shard refuses reads and holds writes until it has read those archives.
 
-**Not covered.** A rollback from before `cluster upgrade`, and the archives of versions that the catalog has removed, as it does if the replica missed several switches. The command's warning names the source.
+**Not covered.** A rollback from before `cluster upgrade`, and the archives of versions that have expired. Several missed switches were [covered later](bug-recover-turns-undone-load-into-writes.md). The command's warning names the source.

@@ -6,4 +6,10 @@
 
 **Cause.** The recovery removed the source's archived versions, and with them the as-of time of the replica's served table. The merge therefore copied its loaded rows, which were dated after the restored version's as-of time and counted as written.
 
+**Fix.** From cluster version 3, the sealed version lists the versions that a rollback or a recovery has removed. The merge takes their as-of times from that list, and the shard keeps their archives until it has switched. The list replaces the table id of the restored archive.
+
+**Cost.** One record in the image for each removed version, until the version that lists it expires. Each rollback to that version adds one.
+
+**Not covered.** A version that was removed before `cluster upgrade`, or that expired while the replica was down, still has no known as-of time.
+
 **Test.** `MissedSwitchRecoveryTest.recoveredReplicaDropsAnUndoneLoadAfterTwoMissedRollbacks`.

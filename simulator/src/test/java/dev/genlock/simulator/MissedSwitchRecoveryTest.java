@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
@@ -88,7 +87,6 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("recover-drops-old-snapshot-rows")
   void recoveredReplicaRestoresSnapshotRowsThatPrecedeAnEarlierRetention() {
     startCluster(3);
     applyVisitsRetention("1d");
@@ -112,7 +110,6 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("recover-turns-undone-load-into-writes")
   void recoveredReplicaDropsAnUndoneLoadAfterTwoMissedRollbacks() {
     startCluster(3);
     replaceRows(getNow(), 1.0);

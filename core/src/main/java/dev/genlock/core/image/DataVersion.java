@@ -1,6 +1,8 @@
 package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One set of rows of a source generation: the rows of a {@code replace} load, which are dated up to
@@ -17,7 +19,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param freshAfterMicros while MERGING, the event time after which a served row counts as fresh
  * @param expiredBeforeMicros the archived rows that are dated before this are not restored: the
  *     writes that superseded them may have expired under a retention that has since been lengthened
- * @param restoredTableId the table id of the archived version that its rollback copied, or 0
+ * @param removedVersions the versions that a rollback or a forced recovery removed before their
+ *     expiry, which an outdated replica may still hold; not nested, and none below cluster version
+ *     3
  */
 public record DataVersion(
     int number,
@@ -27,7 +31,11 @@ public record DataVersion(
     long stateEpoch,
     long freshAfterMicros,
     long expiredBeforeMicros,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int restoredTableId) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DataVersion> removedVersions) {
+
+  public DataVersion {
+    removedVersions = removedVersions == null ? List.of() : List.copyOf(removedVersions);
+  }
 
   public DataVersion(
       int number,
@@ -37,7 +45,15 @@ public record DataVersion(
       long stateEpoch,
       long freshAfterMicros,
       long expiredBeforeMicros) {
-    this(number, tableId, asOfMicros, state, stateEpoch, freshAfterMicros, expiredBeforeMicros, 0);
+    this(
+        number,
+        tableId,
+        asOfMicros,
+        state,
+        stateEpoch,
+        freshAfterMicros,
+        expiredBeforeMicros,
+        List.of());
   }
 
   public DataVersion(
@@ -95,7 +111,7 @@ public record DataVersion(
         newStateEpoch,
         freshAfterMicros,
         expiredBeforeMicros,
-        restoredTableId);
+        removedVersions);
   }
 
   DataVersion withRowsExpiredBefore(long floorMicros) {
@@ -107,6 +123,34 @@ public record DataVersion(
         stateEpoch,
         freshAfterMicros,
         Math.max(expiredBeforeMicros, floorMicros),
-        restoredTableId);
+        removedVersions);
+  }
+
+  /** Adds {@code removed} and its own {@code removedVersions} to those of this version. */
+  public DataVersion addRemovedVersion(DataVersion removed) {
+    List<DataVersion> versions = new ArrayList<>(removedVersions);
+    versions.addAll(removed.removedVersions);
+    versions.add(removed.withRemovedVersions(List.of()));
+    return withRemovedVersions(versions);
+  }
+
+  /** Raises the floors of {@code removedVersions}, but not that of this version. */
+  DataVersion withRemovedRowsExpiredBefore(long floorMicros) {
+    return withRemovedVersions(
+        removedVersions.stream()
+            .map(version -> version.withRowsExpiredBefore(floorMicros))
+            .toList());
+  }
+
+  private DataVersion withRemovedVersions(List<DataVersion> versions) {
+    return new DataVersion(
+        number,
+        tableId,
+        asOfMicros,
+        state,
+        stateEpoch,
+        freshAfterMicros,
+        expiredBeforeMicros,
+        versions);
   }
 }

@@ -163,6 +163,11 @@ public record SourceGeneration(
     return null;
   }
 
+  /** Returns the {@link DataVersion#removedVersions} of all {@code dataVersions}. */
+  public List<DataVersion> listRemovedVersions() {
+    return dataVersions.stream().flatMap(version -> version.removedVersions().stream()).toList();
+  }
+
   public SourceGeneration withDefinition(SourceDefinition newDefinition) {
     return new SourceGeneration(
         id,
@@ -235,6 +240,7 @@ public record SourceGeneration(
                             || (isSwitching && version.state() == DataVersion.State.SERVED)
                         ? version.withRowsExpiredBefore(floorMicros)
                         : version)
+            .map(version -> version.withRemovedRowsExpiredBefore(floorMicros))
             .toList();
     return new SourceGeneration(
         id,

@@ -94,8 +94,8 @@ final class TableReconciler {
       if (needsMerge) {
         source
             .generation()
-            .dataVersions()
-            .forEach(version -> mergedArchiveIds.add(version.restoredTableId()));
+            .listRemovedVersions()
+            .forEach(version -> mergedArchiveIds.add(version.tableId()));
       }
       if (generations.findSourceOfVersion(stagedId) == null
           || stagedId == source.getStagedVersionId()) {

@@ -6,6 +6,8 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Rows that a replica substitutes for those of a data version that it has missed: the rows of
@@ -16,22 +18,37 @@ public record MergeInput(VersionScan scan, long afterMicros) {
   public static List<MergeInput> listInputs(
       ShardState state, SourceGeneration source, int servedId, int missedId) {
     List<MergeInput> inputs = new ArrayList<>();
-    DataVersion served = source.findVersion(servedId);
-    DataVersion missed = source.findVersion(missedId);
+    Map<Integer, DataVersion> versions = new TreeMap<>();
+    source.dataVersions().forEach(version -> versions.put(version.tableId(), version));
+    source.listRemovedVersions().forEach(version -> versions.put(version.tableId(), version));
+    DataVersion served = versions.get(servedId);
+    DataVersion missed = versions.remove(missedId);
     long servedMicros = served == null ? Long.MIN_VALUE : served.asOfMicros();
     long missedMicros = missed == null ? Long.MIN_VALUE : missed.asOfMicros();
-    boolean undoesLoad = servedMicros > missedMicros;
-    for (DataVersion version : source.dataVersions()) {
-      if (version.tableId() == missedId) {
-        undoesLoad |=
-            state.findArchive(version.restoredTableId()) != null
-                || (served != null && served.number() > version.number());
-        inputs.add(createArchiveInput(state, source, version.restoredTableId(), Long.MIN_VALUE));
+    List<DataVersion> restoredVersions =
+        versions.values().stream()
+            .filter(
+                version ->
+                    missed != null
+                        && version.number() == missed.number()
+                        && version.tableId() < missedId)
+            .toList();
+    boolean undoesLoad =
+        servedMicros > missedMicros
+            || (served != null && missed != null && served.number() > missed.number());
+    Long sourceFloorMicros = source.expiredBeforeMicros();
+    for (DataVersion version : versions.values()) {
+      // A rollback restores what a version served after a longer retention.
+      long floorMicros =
+          sourceFloorMicros == null || !restoredVersions.isEmpty()
+              ? version.expiredBeforeMicros()
+              : sourceFloorMicros;
+      if (restoredVersions.contains(version)) {
+        undoesLoad |= state.findArchive(version.tableId()) != null;
+        inputs.add(createArchiveInput(state, version.tableId(), floorMicros, Long.MIN_VALUE));
       } else if (servedMicros > missedMicros) {
         long writtenAfterMicros = Math.max(version.asOfMicros(), missedMicros);
-        inputs.add(createArchiveInput(state, source, version.tableId(), writtenAfterMicros));
-        inputs.add(
-            createArchiveInput(state, source, version.restoredTableId(), writtenAfterMicros));
+        inputs.add(createArchiveInput(state, version.tableId(), floorMicros, writtenAfterMicros));
       }
     }
     inputs.removeIf(input -> state.findArchive(input.scan.getVersionId()) == null);
@@ -45,13 +62,10 @@ public record MergeInput(VersionScan scan, long afterMicros) {
 
   /** Omits the rows whose successors an earlier retention may have expired. */
   private static MergeInput createArchiveInput(
-      ShardState state, SourceGeneration source, int versionId, long writtenAfterMicros) {
-    Long floorMicros = source.expiredBeforeMicros();
+      ShardState state, int versionId, long floorMicros, long writtenAfterMicros) {
     return new MergeInput(
         new VersionScan(state, 0, versionId),
-        floorMicros == null || floorMicros <= writtenAfterMicros
-            ? writtenAfterMicros
-            : floorMicros - 1);
+        floorMicros <= writtenAfterMicros ? writtenAfterMicros : floorMicros - 1);
   }
 
   public boolean includesRow(RowBlockReader row) {

@@ -189,14 +189,6 @@ public final class DataChangeManager {
       CatalogEditor editor, int sourceId, int number, long asOfMicros, DataVersion.State state) {
     SourceGeneration source = editor.getSource(sourceId);
     List<DataVersion> versions = new ArrayList<>(source.dataVersions());
-    int restoredTableId =
-        editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
-            ? versions.stream()
-                .filter(version -> version.number() == number)
-                .mapToInt(DataVersion::tableId)
-                .findFirst()
-                .orElse(0)
-            : 0;
     versions.add(
         new DataVersion(
             number,
@@ -204,9 +196,7 @@ public final class DataChangeManager {
             asOfMicros,
             state,
             editor.image.getNextEpoch(),
-            Long.MIN_VALUE,
-            Long.MIN_VALUE,
-            restoredTableId));
+            Long.MIN_VALUE));
     editor.image.sources.put(source.withDataVersions(versions));
     return new DataChange.Part(
         sourceId,

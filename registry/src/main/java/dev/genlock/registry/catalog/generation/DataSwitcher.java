@@ -187,6 +187,11 @@ public final class DataSwitcher {
       }
       int number = part.summary().version();
       long epoch = editor.image.getNextEpoch();
+      for (DataVersion archived : DataVersionManager.listArchivedVersions(source)) {
+        if (archived.number() == number) {
+          DataVersionManager.recordRemovedVersion(editor, source.id(), archived);
+        }
+      }
       DataChangeManager.editVersions(
           editor,
           part.sourceId(),

@@ -228,6 +228,17 @@ public final class DataVersionManager {
     }
   }
 
+  /** Records {@code removed} in the sealed version, for the merge of an outdated replica. */
+  static void recordRemovedVersion(CatalogEditor editor, int sourceId, DataVersion removed) {
+    if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      int sealedId = editor.getSource(sourceId).getSealedVersion().tableId();
+      DataChangeManager.editVersions(
+          editor,
+          sourceId,
+          version -> version.tableId() == sealedId ? version.addRemovedVersion(removed) : version);
+    }
+  }
+
   static void removeVersion(
       CatalogEditor editor, String sourceName, int sourceId, DataVersion removed) {
     DataChangeManager.editVersions(

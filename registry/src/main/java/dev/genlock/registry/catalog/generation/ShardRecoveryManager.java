@@ -88,10 +88,10 @@ public final class ShardRecoveryManager {
     List<DataVersion> archived = new ArrayList<>(DataVersionManager.listArchivedVersions(source));
     // A sealed rollback removes the version that it restores.
     archived.removeIf(version -> staged != null && version.number() == staged.number());
-    archived.forEach(
-        version ->
-            DataVersionManager.removeVersion(
-                editor, source.definition().name(), source.id(), version));
+    for (DataVersion version : archived) {
+      DataVersionManager.recordRemovedVersion(editor, source.id(), version);
+      DataVersionManager.removeVersion(editor, source.definition().name(), source.id(), version);
+    }
     return !archived.isEmpty();
   }
 }
