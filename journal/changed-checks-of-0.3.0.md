@@ -9,7 +9,7 @@ These changes followed failures, and still have to be narrowed.
 | `InFlightRowsTest.primarysDiskStalls` expects the exclusion after the documented 4 s instead of 3 s (387e948c) | Reads are checked for longer, but the exclusion may be later. It came within 3 s only when a random change of the operator happened to fall into the stall. |
 | `VerifyEndToEndTest` accepts failed reads (e7b0e92b) | As strict as before, but the new rule of `genlock verify` has never completed a run on real processes. |
 
-`IngestRoleEndToEndTest.compressedBacklogThatExceedsTheHeapIsRead` now allows 60 s for each advance of the checkpoint instead of in total. Nobody has reviewed that.
+`IngestRoleEndToEndTest.compressedBacklogThatExceedsTheHeapIsRead` now allows 60 s for each advance of the checkpoint instead of in total. An independent reviewer found it as strict on its subject, but without a total deadline.
 
 At 69f8f204, 1 of over 3,000 new seeds failed ([the cause](bug-late-clock-reply-stalls-writes.md)). An independent record check of that commit found no violation in
 40 fault episodes, with 255,163 written and 1,528,788 read rows.

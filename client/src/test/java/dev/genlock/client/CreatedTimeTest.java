@@ -54,6 +54,30 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
+  @ExpectedToFail("resumed-client-backdates-created-time")
+  void suspensionDoesNotDateRowsInThePast() {
+    SourceWriter writer = openWriter();
+
+    loop.suspendForMillis(4000);
+
+    assertThat(measureLeadMicros(writer)).isNotNegative();
+  }
+
+  @Test
+  @ExpectedToFail("repeat-before-upgrade-undoes-write")
+  void repeatAtAnotherClientKeepsItsCreatedTimeBeforeTheClusterUpgrade() {
+    cluster.clusterVersion = ClusterVersion.RELEASE_0_3 - 1;
+    List<SourceWriter> writers = List.of(openWriter(), openWriter());
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("first");
+    loop.afterExternalSubmit = () -> loop.runForMillis(100);
+
+    writers.forEach(writer -> writer.write(List.of(createRow(7, 1)), options));
+
+    List<ClientRequest.Write> writes = getNode("a").savedWrites;
+    assertThat(writes.get(1).rows()).isEqualTo(writes.get(0).rows());
+  }
+
+  @Test
   void slowLinkDoesNotDateRowsInThePast() {
     cluster.nodes.values().forEach(node -> node.pongDelayMillis = 600);
     SourceWriter writer = openWriter();

@@ -24,13 +24,14 @@ final class VirtualLoop implements EventLoop {
   private long nextSequence;
   private boolean running;
 
+  private long suspendedNanos;
   long wallClockErrorMicros;
 
   /** Runs when the test's thread has submitted a task, so that blocking calls can finish. */
   Runnable afterExternalSubmit = () -> {};
 
   long getTrueTimeMicros() {
-    return START_MICROS + elapsedNanos / 1000;
+    return START_MICROS + (elapsedNanos + suspendedNanos) / 1000;
   }
 
   @Override
@@ -71,6 +72,16 @@ final class VirtualLoop implements EventLoop {
   /** Advances the time without running the tasks that become due. */
   void pauseForMillis(long millis) {
     elapsedNanos += millis * 1_000_000;
+  }
+
+  /** Advances all clocks but the monotonic one. */
+  void suspendForMillis(long millis) {
+    suspendedNanos += millis * 1_000_000;
+  }
+
+  @Override
+  public long getSuspendedNanos() {
+    return suspendedNanos;
   }
 
   void runForMillis(long millis) {
