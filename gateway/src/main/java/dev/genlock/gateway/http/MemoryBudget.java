@@ -93,6 +93,7 @@ public final class MemoryBudget {
       requests.releaseShare(units, sharedUnits);
       isWrite = false;
       writeUnits = 0;
+      sharedUnits = 0;
       units = 0;
       estimatedBytes = 0;
       addedBytes = 0;

@@ -95,6 +95,7 @@ class MemoryBudgetTest {
     write.growTo(1 << 30);
     assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().growTo(1 << 14));
     write.release();
+    write.release();
 
     for (int total = 0; total < CAPACITY_BYTES; total += 1024) {
       budget.createReservation().growTo(1024);
