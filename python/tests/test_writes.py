@@ -206,23 +206,28 @@ def test_repeat_prefix_does_not_count_toward_the_key_length(client, read_values)
 
 
 @pytest.mark.parametrize(
-    ("keys", "created_time"), [([950, 951], TIME.isoformat()), ([952, 952], None)]
+    ("keys", "created_time", "overwrite"),
+    [
+        ([950, 951], TIME.isoformat(), False),
+        ([952, 952], None, False),
+        pytest.param([953, 953], None, True, marks=pytest.mark.xfail(strict=True)),
+    ],
 )
 def test_split_write_records_its_key_if_the_first_part_needs_none(
-    client, read_values, monkeypatch, keys, created_time
+    client, read_values, monkeypatch, keys, created_time, overwrite
 ):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 5)
     key = f"mixed {keys[0]}"
     columns = create_rows(keys, [1, 1], TIME.isoformat()) | {"_created_time": [created_time, None]}
-    client.write_rows("parcels@1", columns, idempotency_key=key)
-    client.write_rows("parcels@1", create_rows(keys[1:], [2]))
+    client.write_rows("parcels@1", columns, overwrite=overwrite, idempotency_key=key)
+    client.write_rows("parcels@1", create_rows(keys[1:], [2], TIME + timedelta(days=overwrite)))
 
-    client.write_rows("parcels@1", columns, idempotency_key=key)
+    client.write_rows("parcels@1", columns, overwrite=overwrite, idempotency_key=key)
     try:
         asyncio.run(
             client._client._connection.call_http(
                 "/v1/sources/parcels/generations/1/rows",
-                {"rows": pa.table(columns).to_pylist()},
+                {"rows": pa.table(columns).to_pylist(), "overwrite": overwrite},
                 30,
                 idempotency_key=key,
             )
