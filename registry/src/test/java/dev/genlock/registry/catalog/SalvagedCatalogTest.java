@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -116,6 +117,23 @@ class SalvagedCatalogTest extends RestoreFixture {
 
     assertThat(target.host.lastStatusRequest.generations().getLast().deletionMicros())
         .isEqualTo(Timestamps.toMicros(asOf));
+  }
+
+  @Test
+  @ExpectedToFail("backup-during-replace-cannot-be-restored")
+  void loadOfAnOlderGenerationDuringABackupIsRestored() {
+    apply(formatSource(SETTINGS, "added"));
+    apply(formatSource(SETTINGS + ", revision: other"));
+    var copied = new AdminRequest.CopiedVersion(1, getNow());
+    var versions = Map.of("stats@1", copied, "stats@2", copied);
+
+    target.call(new AdminRequest.BeginRestore("backup", exportCatalog(this), 0, 0, versions));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", true));
+
+    assertThat(target.host.getImage().sources().values())
+        .extracting(source -> source.getServedVersion().number())
+        .containsExactly(1, 1, 0);
   }
 
   @Test
