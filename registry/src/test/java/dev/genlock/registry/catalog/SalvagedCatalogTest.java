@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -120,7 +119,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("backup-during-replace-cannot-be-restored")
   void loadOfAnOlderGenerationDuringABackupIsRestored() {
     apply(formatSource(SETTINGS, "added"));
     apply(formatSource(SETTINGS + ", revision: other"));

@@ -196,8 +196,8 @@ public final class RestoreManager {
     for (Keyspace keyspace : backup.image().keyspaces().values()) {
       editor.image.keyspaces.put(keyspace.withShards(createShards.apply(keyspace.id()), null));
     }
+    backup.image().sources().values().forEach(editor.image.sources::put);
     for (SourceGeneration source : backup.image().sources().values()) {
-      editor.image.sources.put(source);
       fenceWriters(editor, source);
       DataVersionManager.restoreVersion(
           editor, source.id(), request.copiedVersions().get(editor.getSourceName(source.id())));
