@@ -88,7 +88,6 @@ def test_correction_revokes_a_future_row_and_its_replay(join_values):
     assert join_values([(1, 50), (1, 300)], rows, [create_row(5, 20, 1)]) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="training-serves-replay-of-future-correction")
 def test_correction_revokes_the_replay_of_a_future_correction(join_values):
     rows = [create_row(200, 30, -2), create_row(25, 50, 3)]
     corrections = [create_row(200, 10, -1), create_row(5, 20, 1)]

@@ -21,7 +21,11 @@ import java.util.stream.Stream;
  * future when they were corrected, and their replays.
  */
 final class CorrectionHistory {
-  private record KeyAndTime(ByteBuffer key, long eventMicros) {}
+  private record KeyAndTime(ByteBuffer key, long eventMicros) {
+    KeyAndTime(HistoryRow row) {
+      this(ByteBuffer.wrap(row.key()), row.getEventMicros());
+    }
+  }
 
   private record Arrival(ByteBuffer key, long createdMicros) {}
 
@@ -32,6 +36,8 @@ final class CorrectionHistory {
 
   private final Map<KeyAndTime, List<HistoryRow>> deferredRows = new HashMap<>();
 
+  private final Set<KeyAndTime> revokedCorrections = new HashSet<>();
+
   CorrectionHistory(Collection<HistoryRow> corrections) {
     this.corrections = corrections;
     for (HistoryRow row : corrections) {
@@ -39,6 +45,10 @@ final class CorrectionHistory {
           .computeIfAbsent(ByteBuffer.wrap(row.key()), _ -> new TreeMap<>())
           .merge(row.getVisibleFromMicros(), row.getCreatedMicros(), Math::max);
     }
+    corrections.stream()
+        .filter(this::isRevoked)
+        .map(KeyAndTime::new)
+        .forEach(revokedCorrections::add);
   }
 
   /** Returns the corrections that are not revoked, in the order of their effect. */
@@ -57,13 +67,15 @@ final class CorrectionHistory {
     return !corrections.isEmpty() && streamCreatedTimes(row).findAny().isPresent();
   }
 
-  /** Holds {@code row} until all rows of its key and event time are known. */
+  /**
+   * Holds {@code row} until all rows of its key and event time are known, unless it replays a
+   * revoked correction.
+   */
   synchronized void deferRow(HistoryRow row) {
-    deferredRows
-        .computeIfAbsent(
-            new KeyAndTime(ByteBuffer.wrap(row.key()), row.getEventMicros()),
-            _ -> new ArrayList<>())
-        .add(row);
+    KeyAndTime identity = new KeyAndTime(row);
+    if (!revokedCorrections.contains(identity)) {
+      deferredRows.computeIfAbsent(identity, _ -> new ArrayList<>()).add(row);
+    }
   }
 
   synchronized List<HistoryRow> listUnrevokedRows() {
