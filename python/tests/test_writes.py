@@ -210,7 +210,7 @@ def test_repeat_prefix_does_not_count_toward_the_key_length(client, read_values)
     [
         ([950, 951], TIME.isoformat(), False),
         ([952, 952], None, False),
-        pytest.param([953, 953], None, True, marks=pytest.mark.xfail(strict=True)),
+        ([953, 953], None, True),
     ],
 )
 def test_split_write_records_its_key_if_the_first_part_needs_none(

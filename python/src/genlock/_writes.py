@@ -96,12 +96,12 @@ async def write_rows(
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
         if key:
-            # The gateway records no key for a plain write whose rows all have a created time.
+            # The gateway records no key for an empty part, or a plain one with all created times.
             unhashed_key_index = next(
                 (
                     index
                     for part, index in zip(parts, first_indexes, strict=True)
-                    if overwrite or _lacks_created_time(part)
+                    if (overwrite and part.num_rows) or _lacks_created_time(part)
                 ),
                 0,
             )
