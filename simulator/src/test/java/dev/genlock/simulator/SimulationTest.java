@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 60;
@@ -77,13 +76,6 @@ class SimulationTest {
             "call.Erase.OK",
             "reshard.cancelled",
             "row.STALE");
-  }
-
-  /** A change of timing can make this seed pass without a fix; see the journal for its commit. */
-  @Test
-  @ExpectedToFail("expired-correction-returns")
-  void expiredRowStaysRemovedWhenTheRetentionEnds() {
-    assertThat(Simulation.run(120_012_426, null).failures()).isEmpty();
   }
 
   @Test

@@ -7,12 +7,14 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedCorrectionTest {
   private static final int SEED_COUNT = Integer.getInteger("genlock.rowModelSeeds", 300);
@@ -168,6 +170,58 @@ class RepeatedCorrectionTest {
     shard.push(new Row(1, 902, 1.0));
 
     assertThat(ShardFixture.listRows(shard.state).toString()).hasSize(plainLength);
+  }
+
+  @Test
+  @ExpectedToFail("expired-correction-returns")
+  void repeatOfAnIgnoredCorrectionStaysIgnoredAfterTheRetentionIsRemoved() {
+    setRetention(Duration.ofSeconds(5));
+    long epoch = shard.openCorrection();
+    assertThat(writeCorrection(epoch).supersededRows.cardinality()).isOne();
+    removeRetention();
+    assertThat(writeCorrection(epoch).supersededRows.cardinality()).isOne();
+    assertThat(shard.read(1)).isNull();
+
+    writeCorrection(shard.openCorrection());
+    assertThat(shard.read(1)).as("a correction that follows the change").isEqualTo(1.0);
+  }
+
+  @Test
+  @ExpectedToFail("expired-correction-returns")
+  void repeatDoesNotUndoAnExpiredDeleteAfterTheRetentionIsRemoved() {
+    setRetention(Duration.ofSeconds(100));
+    long epoch = shard.openCorrection();
+    writeCorrection(epoch);
+    shard.push(new Row(1, 995, null));
+    shard.nowSeconds = 1200;
+    shard.sweepExpiredRows();
+    assertThat(ShardFixture.listRows(shard.state)).isEmpty();
+    removeRetention();
+    writeCorrection(epoch);
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  void unexpiredCorrectionIsSavedAfterTheRetentionIsRemoved() {
+    setRetention(Duration.ofSeconds(5));
+    shard.push(new Row(1, 995, 2.0));
+    long epoch = shard.openCorrection();
+    removeRetention();
+    assertThat(writeCorrection(epoch).supersededRows.isEmpty()).isTrue();
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  private void setRetention(Duration retention) {
+    shard.changeSource(source -> source.withDefinition(ShardFixture.createSource(retention, "x")));
+  }
+
+  private void removeRetention() {
+    shard.changeSource(
+        source ->
+            source
+                .withDefinition(ShardFixture.SOURCE)
+                .withExpiredBeforeMicros(
+                    source.getRetentionFloorMicros(shard.nowSeconds * 1_000_000)));
   }
 
   private Result writeCorrection(long epoch) {
