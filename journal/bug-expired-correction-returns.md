@@ -1,13 +1,15 @@
-# An expired row returns after it was `NOT_FOUND` (open)
+# An expired correction took effect after the retention was removed
 
 **Found by** simulator seed 120012426 at fe881f27.
 
-**Symptom.** Key 2 of `sim_logins@1` got a correction dated at 4.15 s, which was acknowledged at 11.1 s under a retention of 4 s. A read at 12.8 s gave `NOT_FOUND`. The retention was removed between 13.1 and 15.2 s. A scan that began at 15.1 s returned the row, and a read at 19.9 s gave it as `STALE`. The run has a reshard and replaced disks.
+**Symptom.** A correction was acknowledged as superseded, because it was older than the retention, and its key read as `NOT_FOUND`. After the retention was removed, reads returned the correction's row.
 
-**Cause.** Unknown.
+**Cause.** A paused event loop held an earlier attempt of the same request for 4 s. Writes stay below the floor of an earlier retention, but corrections were exempt from it, so that a new one can have any event time. That also exempted the copies and repeats of one that preceded the change and was still open. Such a repeat could also undo a later delete whose tombstone had expired. The run's reshard and disk faults only caused the retries.
 
-**Fix.** None was attempted, for lack of time.
+**Fix.** Lengthening a retention sets its floor in each open correction, and the primary applies that floor. A correction that is recorded afterwards has none.
 
-**Test.** `SimulationTest.expiredRowStaysRemovedWhenTheRetentionEnds` is expected to fail.
+**Test.** `RepeatedCorrectionTest.repeatOfAnIgnoredCorrectionStaysIgnoredAfterTheRetentionIsRemoved` and `repeatDoesNotUndoAnExpiredDeleteAfterTheRetentionIsRemoved`. They replace a test of the seed, which depended on timing. The seed passes with this fix alone, and the checker is unchanged.
 
-**Cost.** None.
+**Cost.** One more number in the image for each open correction.
+
+**Not covered.** Before `cluster upgrade` the image has no open corrections, so a primary cannot tell such a copy from a new correction.

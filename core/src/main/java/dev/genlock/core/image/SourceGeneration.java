@@ -228,7 +228,10 @@ public record SourceGeneration(
         openCorrections);
   }
 
-  /** Raises its floor, and that of each data version which a shard may have archived. */
+  /**
+   * Raises its floor, and that of each open correction and each data version which a shard may have
+   * archived.
+   */
   public SourceGeneration withExpiredBeforeMicros(long floorMicros) {
     DataVersion staged = findStagedVersion();
     boolean isSwitching = staged != null && staged.state() == DataVersion.State.SWITCHING;
@@ -253,7 +256,7 @@ public record SourceGeneration(
         versions,
         expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros),
         restoring,
-        openCorrections);
+        openCorrections.stream().map(open -> open.withRowsExpiredBefore(floorMicros)).toList());
   }
 
   public SourceGeneration withoutExpiredBeforeMicros() {

@@ -86,6 +86,16 @@ record IndexedSource(
         : corrections.getLast().epoch();
   }
 
+  /** Returns the {@link OpenCorrection#expiredBeforeMicros} of {@code epoch}, if that is open. */
+  @Nullable Long findCorrectionFloorMicros(long epoch) {
+    for (OpenCorrection open : generation.openCorrections().reversed()) {
+      if (open.epoch() == epoch) {
+        return open.expiredBeforeMicros();
+      }
+    }
+    return null;
+  }
+
   long getNewestAsOfMicros() {
     return generation.dataVersions().stream()
         .mapToLong(DataVersion::asOfMicros)

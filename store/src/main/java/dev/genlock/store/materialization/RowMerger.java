@@ -307,9 +307,12 @@ final class RowMerger {
       }
     }
     SourceGeneration generation = source.generation();
-    Long expiredBeforeMicros = generation.expiredBeforeMicros();
+    Long expiredBeforeMicros =
+        isCorrection
+            ? source.findCorrectionFloorMicros(write.argument)
+            : generation.expiredBeforeMicros();
     if (!isRetained(generation.getRetentionFloorMicros(nowMicros))
-        || (!isCorrection && expiredBeforeMicros != null && !isRetained(expiredBeforeMicros))) {
+        || (expiredBeforeMicros != null && !isRetained(expiredBeforeMicros))) {
       return false;
     }
     long orderMicros = RowTrailer.getOrderMicros(row, offset, length);

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedCorrectionTest {
   private static final int SEED_COUNT = Integer.getInteger("genlock.rowModelSeeds", 300);
@@ -173,7 +172,6 @@ class RepeatedCorrectionTest {
   }
 
   @Test
-  @ExpectedToFail("expired-correction-returns")
   void repeatOfAnIgnoredCorrectionStaysIgnoredAfterTheRetentionIsRemoved() {
     setRetention(Duration.ofSeconds(5));
     long epoch = shard.openCorrection();
@@ -187,7 +185,6 @@ class RepeatedCorrectionTest {
   }
 
   @Test
-  @ExpectedToFail("expired-correction-returns")
   void repeatDoesNotUndoAnExpiredDeleteAfterTheRetentionIsRemoved() {
     setRetention(Duration.ofSeconds(100));
     long epoch = shard.openCorrection();
