@@ -12,11 +12,15 @@ import dev.genlock.simulator.machine.SimulatedLoop;
 import dev.genlock.simulator.machine.SimulatedNetwork;
 import dev.genlock.simulator.machine.SimulatedProcess;
 import dev.genlock.simulator.machine.WriteFault;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a production {@link RegistryNode} and its catalog on the simulated consensus log. */
 final class SimulatedRegistryServer implements Server {
+  /** Applies from the next start. */
+  Duration rollbackWindow = ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW;
+
   private final SimulatedNetwork network;
   private RegistryNodeSettings settings;
   private final SimulatedHost host;
@@ -54,7 +58,14 @@ final class SimulatedRegistryServer implements Server {
     Network sockets = network.attach(process);
     RegistryNode started =
         member.start(
-            loop, log -> new RegistryNode(settings, loop, sockets, log, ReplicatedCatalog::new));
+            loop,
+            log ->
+                new RegistryNode(
+                    settings,
+                    loop,
+                    sockets,
+                    log,
+                    catalogHost -> new ReplicatedCatalog(catalogHost, rollbackWindow)));
     started.start();
     sockets.listen(settings.address(), List.of(loop), started::accept);
     node = started;

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
@@ -126,6 +127,49 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).isPresent(0))
         .as("the row of the undone loads")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail("recover-after-expired-version")
+  void recoveredReplicaDropsAnUndoneLoadThatHasExpired(boolean isRollback) {
+    startCluster(3);
+    replaceRows(getNow(), 1.0);
+    awaitResult(writeAllKeys());
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    Instant earlierAsOf = getNow().minusSeconds(3600);
+    if (isRollback) {
+      callAdmin(new AdminRequest.RollBackSource("orders", 1, null));
+      runForMillis(5000);
+    } else {
+      replaceRows(earlierAsOf, null);
+    }
+    expireArchivedVersions();
+
+    assertRecoveryKeepsWrittenRows();
+
+    SourceWriter laterWriter = awaitResult(client.openWriterAsync("orders", 1, null));
+    awaitResult(
+        laterWriter.writeAsync(
+            List.of(Map.of("id", -1, "time", earlierAsOf.plusSeconds(1), "text", "written"))));
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).getString(0))
+        .as("a write that only the undone load's row would supersede")
+        .isEqualTo("written");
+  }
+
+  private void expireArchivedVersions() {
+    for (SimulatedRegistryServer registry : cluster.registryServers) {
+      registry.getHost().stopProcess(false);
+      registry.rollbackWindow = Duration.ofSeconds(1);
+      registry.start();
+      runForMillis(5000);
+    }
+    runUntil(
+        () ->
+            cluster.getImage().sources().values().stream()
+                .allMatch(source -> source.dataVersions().size() == 1));
   }
 
   private void applyVisitsRetention(String retention) {
