@@ -1,13 +1,17 @@
-# A recovery keeps an undone load whose data version has expired (open)
+# A recovery kept an undone load whose data version had expired
 
-**Found by** the developer of [a related fix](bug-recover-turns-undone-load-into-writes.md), by reading the code.
+**Found by** the developer of [a related fix](bug-recover-turns-undone-load-into-writes.md), by reading the code, and reproduced in a scripted simulation.
 
-**Symptom.** Not reproduced. `shard recover` from a replica that missed a data rollback would keep the undone load's rows as written rows.
+**Symptom.** After `shard recover` from a replica that had missed a rollback, or a load with an earlier as-of time, the undone load's row was served and superseded a new write.
 
-**Cause.** The as-of time of the version that the replica serves is unknown once that has passed the rollback window, or was removed before `cluster upgrade`.
+**Cause.** The as-of time of the version that the replica serves left the image at that version's expiry, so its loaded rows counted as written ones.
 
-**Fix.** None was attempted, for lack of time.
+**Fix.** An expired version stays among the removed versions while a remaining one has a lower number or an earlier as-of time. No later version can undo it otherwise, so ordinary loads leave no record. Its archive is not read, because a later archive with the deletes may have no record. `salvage` uses the same code.
 
-**Test.** None yet.
+**Test.** `MissedSwitchRecoveryTest.recoveredReplicaDropsAnUndoneLoadThatHasExpired`, two tests beside it for the rows that must stay, and the registry's `DataVersionTest.expiredVersionIsRecordedOnlyWhileARemainingOneUndoesIt`.
 
-**Cost.** None.
+**Cost.** One record in the image for each undone version, up to [a limit](bug-removed-versions-grow-image.md).
+
+**Rejected.** Refusing the recovery, or dropping every row of an unknown version: both lose the whole shard's rows after an ordinary missed load.
+
+**Not covered.** Release 0.2.0 kept no as-of time of a version that it removed, so a replica that has been down since then can still keep an undone load. The command names each source whose version it cannot find, and the source's gap refuses rollouts until a current snapshot is loaded.

@@ -10,6 +10,6 @@
 
 **Cost.** One record in the image for each removed version, until the version that lists it expires. Each rollback to that version adds one.
 
-**Not covered.** A version that was removed before `cluster upgrade`, or that expired while the replica was down, still has no known as-of time.
+**Not covered.** A version that was removed before `cluster upgrade` has no known as-of time. Expired ones were [covered later](bug-recover-after-expired-version.md).
 
 **Test.** `MissedSwitchRecoveryTest.recoveredReplicaDropsAnUndoneLoadAfterTwoMissedRollbacks`.

@@ -9,12 +9,12 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
@@ -131,7 +131,6 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail("recover-after-expired-version")
   void recoveredReplicaDropsAnUndoneLoadThatHasExpired(boolean isRollback) {
     startCluster(3);
     replaceRows(getNow(), 1.0);
@@ -157,6 +156,34 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).getString(0))
         .as("a write that only the undone load's row would supersede")
         .isEqualTo("written");
+  }
+
+  @Test
+  void recoveredReplicaKeepsWrittenRowsOfAnExpiredVersionThatWasNotUndone() {
+    startCluster(3);
+    replaceRows();
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    replaceRows();
+    expireArchivedVersions();
+
+    assertThat(assertRecoveryKeepsWrittenRows("orders@1"))
+        .anyMatch(
+            warning -> warning.contains("no record of the replica's data version of orders@1"));
+  }
+
+  @Test
+  void recoveredReplicaRestoresItsArchiveAfterTheUndoneLoadHasExpired() {
+    startCluster(3);
+    replaceRows(getNow(), 1.0);
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    callAdmin(new AdminRequest.RollBackSource("orders", 1, null));
+    runForMillis(5000);
+    expireArchivedVersions();
+
+    assertThat(assertRecoveryKeepsWrittenRows("orders@1"))
+        .noneMatch(warning -> warning.contains("no record"));
   }
 
   private void expireArchivedVersions() {
@@ -203,14 +230,18 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     assertRecoveryKeepsWrittenRows("orders@1");
   }
 
-  private void assertRecoveryKeepsWrittenRows(String outdatedSource) {
+  /** Returns the warnings of all recoveries. */
+  private List<String> assertRecoveryKeepsWrittenRows(String outdatedSource) {
+    List<String> allWarnings = new ArrayList<>();
     getStore(1).getHost().stopProcess(false);
     getStore(2).getHost().stopProcess(false);
     getStore(3).start();
     runForMillis(10_000);
     FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
     for (int shardId : cluster.getImage().rosters().keySet()) {
-      assertThat(callAdmin(new AdminRequest.RecoverShard(shardId)).warnings())
+      List<String> warnings = callAdmin(new AdminRequest.RecoverShard(shardId)).warnings();
+      allWarnings.addAll(warnings);
+      assertThat(warnings)
           .anyMatch(
               warning ->
                   warning.contains("missed a replace load or rollback of " + outdatedSource));
@@ -219,5 +250,6 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     for (int key = 0; key < KEY_COUNT; key++) {
       assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).isPresent(0)).isTrue();
     }
+    return allWarnings;
   }
 }

@@ -2,7 +2,9 @@ package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One set of rows of a source generation: the rows of a {@code replace} load, which are dated up to
@@ -19,9 +21,9 @@ import java.util.List;
  * @param freshAfterMicros while MERGING, the event time after which a served row counts as fresh
  * @param expiredBeforeMicros the archived rows that are dated before this are not restored: the
  *     writes that superseded them may have expired under a retention that has since been lengthened
- * @param removedVersions the versions that a rollback or a forced recovery removed before their
- *     expiry, which an outdated replica may still hold; not nested, and none below cluster version
- *     3
+ * @param removedVersions the versions that a rollback or a forced recovery removed, and the expired
+ *     ones that were undone, which an outdated replica may still hold; not nested, and none below
+ *     cluster version 3
  */
 public record DataVersion(
     int number,
@@ -32,6 +34,11 @@ public record DataVersion(
     long freshAfterMicros,
     long expiredBeforeMicros,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DataVersion> removedVersions) {
+
+  /** Marks a record with the highest number and as-of time of several removed versions. */
+  public static final int SUMMARY_TABLE_ID = 0;
+
+  private static final int MAX_REMOVED_VERSION_COUNT = 200;
 
   public DataVersion {
     removedVersions = removedVersions == null ? List.of() : List.copyOf(removedVersions);
@@ -114,7 +121,7 @@ public record DataVersion(
         removedVersions);
   }
 
-  DataVersion withRowsExpiredBefore(long floorMicros) {
+  public DataVersion withRowsExpiredBefore(long floorMicros) {
     return new DataVersion(
         number,
         tableId,
@@ -126,12 +133,39 @@ public record DataVersion(
         removedVersions);
   }
 
-  /** Adds {@code removed} and its own {@code removedVersions} to those of this version. */
-  public DataVersion addRemovedVersion(DataVersion removed) {
+  /**
+   * Returns whether a switch to {@code next} returns to a state from before this version's load.
+   */
+  public boolean isUndoneBy(DataVersion next) {
+    return number > next.number || asOfMicros > next.asOfMicros;
+  }
+
+  /** Returns the records that remain of this version and its {@code removedVersions}. */
+  public List<DataVersion> listRecords() {
+    return Stream.concat(removedVersions.stream(), Stream.of(withRemovedVersions(List.of())))
+        .toList();
+  }
+
+  /** Beyond the limit, a summary replaces the records that were archived first. */
+  public DataVersion addRemovedVersions(List<DataVersion> records) {
     List<DataVersion> versions = new ArrayList<>(removedVersions);
-    versions.addAll(removed.removedVersions);
-    versions.add(removed.withRemovedVersions(List.of()));
+    versions.addAll(records);
+    versions.sort(Comparator.comparingLong(DataVersion::stateEpoch));
+    while (versions.size() > MAX_REMOVED_VERSION_COUNT) {
+      DataVersion oldest = versions.remove(0);
+      versions.set(0, createSummary(oldest, versions.get(0)));
+    }
     return withRemovedVersions(versions);
+  }
+
+  static DataVersion createSummary(DataVersion first, DataVersion second) {
+    return new DataVersion(
+        Math.max(first.number, second.number),
+        SUMMARY_TABLE_ID,
+        Math.max(first.asOfMicros, second.asOfMicros),
+        State.ARCHIVED,
+        0,
+        Long.MIN_VALUE);
   }
 
   /** Raises the floors of {@code removedVersions}, but not that of this version. */

@@ -168,6 +168,21 @@ public record SourceGeneration(
     return dataVersions.stream().flatMap(version -> version.removedVersions().stream()).toList();
   }
 
+  /** Returns a present or removed version, or else a summary that may include it. */
+  public @Nullable DataVersion findRecordedVersion(int tableId) {
+    List<DataVersion> records =
+        dataVersions.stream().flatMap(version -> version.listRecords().stream()).toList();
+    return records.stream()
+        .filter(version -> version.tableId() == tableId)
+        .findFirst()
+        .or(
+            () ->
+                records.stream()
+                    .filter(version -> version.tableId() == DataVersion.SUMMARY_TABLE_ID)
+                    .reduce(DataVersion::createSummary))
+        .orElse(null);
+  }
+
   public SourceGeneration withDefinition(SourceDefinition newDefinition) {
     return new SourceGeneration(
         id,

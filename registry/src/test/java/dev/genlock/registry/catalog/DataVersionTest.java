@@ -348,6 +348,35 @@ class DataVersionTest extends DataVersionFixture {
   }
 
   @Test
+  void repeatedRollbacksKeepABoundedNumberOfRemovedVersions() {
+    host.checkReplica = false;
+    replace(1, getNow());
+    DataVersion loaded = findSource(1).getServedVersion();
+    for (int i = 0; i < 421; i++) {
+      rollBackSource(1, i % 2);
+    }
+
+    assertThat(findSource(1).listRemovedVersions().size()).isEqualTo(400);
+    assertThat(findSource(1).findRecordedVersion(loaded.tableId()))
+        .extracting(DataVersion::tableId, DataVersion::number, DataVersion::asOfMicros)
+        .containsExactly(DataVersion.SUMMARY_TABLE_ID, 1, loaded.asOfMicros());
+  }
+
+  @Test
+  void expiredVersionIsRecordedOnlyWhileARemainingOneUndoesIt() {
+    replace(1, getNow());
+    int undoneId = findSource(1).getServedVersion().tableId();
+    rollBackSource(1, 0);
+    advanceTime(DAY.multipliedBy(8));
+    assertThat(listVersions(1)).containsExactly("0 SERVED");
+    assertThat(findSource(1).findRecordedVersion(undoneId).number()).isOne();
+
+    replace(1, getNow());
+    advanceTime(DAY.multipliedBy(8));
+    assertThat(findSource(1).listRemovedVersions()).isEmpty();
+  }
+
+  @Test
   void correctionsGetRisingEpochsAndAppearInTheHistory() {
     long first = call(new RecordCorrection("stats", 1, 3), LOADER).epoch();
     long second = call(new RecordCorrection("stats", 1, 4), LOADER).epoch();

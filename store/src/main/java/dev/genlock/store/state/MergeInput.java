@@ -21,7 +21,7 @@ public record MergeInput(VersionScan scan, long afterMicros) {
     Map<Integer, DataVersion> versions = new TreeMap<>();
     source.dataVersions().forEach(version -> versions.put(version.tableId(), version));
     source.listRemovedVersions().forEach(version -> versions.put(version.tableId(), version));
-    DataVersion served = versions.get(servedId);
+    DataVersion served = source.findRecordedVersion(servedId);
     DataVersion missed = versions.remove(missedId);
     long servedMicros = served == null ? Long.MIN_VALUE : served.asOfMicros();
     long missedMicros = missed == null ? Long.MIN_VALUE : missed.asOfMicros();
@@ -34,15 +34,15 @@ public record MergeInput(VersionScan scan, long afterMicros) {
                         && version.tableId() < missedId)
             .toList();
     boolean undoesLoad =
-        servedMicros > missedMicros
-            || (served != null && missed != null && served.number() > missed.number());
+        served != null
+            && (missed == null ? servedMicros > missedMicros : served.isUndoneBy(missed));
     Long sourceFloorMicros = source.expiredBeforeMicros();
     for (DataVersion version : versions.values()) {
       // A rollback restores what a version served after a longer retention.
       long floorMicros =
           sourceFloorMicros == null || !restoredVersions.isEmpty()
               ? version.expiredBeforeMicros()
-              : sourceFloorMicros;
+              : Math.max(sourceFloorMicros, version.expiredBeforeMicros());
       if (restoredVersions.contains(version)) {
         undoesLoad |= state.findArchive(version.tableId()) != null;
         inputs.add(createArchiveInput(state, version.tableId(), floorMicros, Long.MIN_VALUE));

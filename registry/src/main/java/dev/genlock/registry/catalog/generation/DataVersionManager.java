@@ -224,18 +224,39 @@ public final class DataVersionManager {
           break;
         }
         removeVersion(editor, sourceName, sourceId, oldest);
+        recordExpiredVersion(editor, sourceId, oldest);
       }
     }
   }
 
   /** Records {@code removed} in the sealed version, for the merge of an outdated replica. */
   static void recordRemovedVersion(CatalogEditor editor, int sourceId, DataVersion removed) {
+    addRecords(editor, sourceId, removed.listRecords());
+  }
+
+  /**
+   * Keeps the records that a remaining version undoes. Their archives are not read, because those
+   * that supersede their rows may have no record.
+   */
+  private static void recordExpiredVersion(
+      CatalogEditor editor, int sourceId, DataVersion expired) {
+    List<DataVersion> remaining = editor.getSource(sourceId).dataVersions();
+    addRecords(
+        editor,
+        sourceId,
+        expired.listRecords().stream()
+            .filter(version -> remaining.stream().anyMatch(version::isUndoneBy))
+            .map(version -> version.withRowsExpiredBefore(Long.MAX_VALUE))
+            .toList());
+  }
+
+  private static void addRecords(CatalogEditor editor, int sourceId, List<DataVersion> records) {
     if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       int sealedId = editor.getSource(sourceId).getSealedVersion().tableId();
       DataChangeManager.editVersions(
           editor,
           sourceId,
-          version -> version.tableId() == sealedId ? version.addRemovedVersion(removed) : version);
+          version -> version.tableId() == sealedId ? version.addRemovedVersions(records) : version);
     }
   }
 

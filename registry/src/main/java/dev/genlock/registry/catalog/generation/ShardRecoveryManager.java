@@ -52,6 +52,12 @@ public final class ShardRecoveryManager {
           losses.add(
               "the replica missed a replace load or rollback of %s, so the shard lacks that data version's rows, and may serve older ones"
                   .formatted(name));
+          DataVersion outdated = source.findRecordedVersion(outdatedId);
+          if (outdated == null || outdated.tableId() != outdatedId) {
+            losses.add(
+                "the registry has no record of the replica's data version of %s, so the shard may lack written rows or keep those of an undone load; load a current snapshot with --mode replace"
+                    .formatted(name));
+          }
         }
         boolean hasArchives =
             survivor.report().hasDisk()
