@@ -25,9 +25,11 @@ import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderVerifierTest {
   private static final Uuid TOPIC_ID = new Uuid(1, 2);
@@ -37,6 +39,17 @@ class LeaderVerifierTest {
   @ValueSource(ints = {CURRENT_EPOCH - 1, CURRENT_EPOCH, CURRENT_EPOCH + 1})
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void replicaWithALaterEpochExposesADeposedLeader(int sampleEpoch) throws IOException {
+    assertVerification(sampleEpoch, true);
+  }
+
+  @Test
+  @ExpectedToFail("eligible-replica-election-advances-watermark")
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void eligibleReplicaOutsideTheInSyncSetExposesADeposedLeader() throws IOException {
+    assertVerification(CURRENT_EPOCH - 1, false);
+  }
+
+  private static void assertVerification(int sampleEpoch, boolean isInSync) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         LeaderVerifier verifier = new LeaderVerifier(PartitionFixture.SETTINGS)) {
       Node replica = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
@@ -47,7 +60,9 @@ class LeaderVerifierTest {
           new TopicDescription(
               "stats",
               false,
-              List.of(new TopicPartitionInfo(0, offlineReplica, replicas, replicas)),
+              List.of(
+                  new TopicPartitionInfo(
+                      0, offlineReplica, replicas, isInSync ? replicas : List.of(offlineReplica))),
               null,
               TOPIC_ID);
       Map<TopicPartition, LogRange> ranges =
