@@ -245,7 +245,7 @@ public final class KafkaIngester implements AutoCloseable {
       if (reader.getSilentReplicas().isEmpty()) {
         watermarks.addSample(clusterMicros, endOffsets);
       } else {
-        LOG.warn("The watermark waits for the in-sync replicas {}", reader.getSilentReplicas());
+        LOG.warn("The watermark waits for the electable replicas {}", reader.getSilentReplicas());
       }
       uncheckpointedOffsets.observeEndOffsets(endOffsets);
       Map<String, Long> positions = reader.getPositions();

@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that end offsets came from current leaders. A leader that is cut off from its cluster goes
- * on answering, but a clean election picks one of its in-sync replicas, which then knows the later
- * epoch. Kafka's public clients cannot choose the broker of a metadata request. Not thread-safe.
+ * on answering, but a clean election picks one of its in-sync replicas or, below {@code
+ * min.insync.replicas}, a former one, which then knows the later epoch. Kafka's public clients
+ * cannot choose the broker of a metadata request. Not thread-safe.
  */
 final class LeaderVerifier implements AutoCloseable {
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -38,7 +40,7 @@ final class LeaderVerifier implements AutoCloseable {
    * The outcome of one check.
    *
    * @param currentBrokers the brokers of a reply with a later leader epoch, or none
-   * @param silentReplicas the in-sync replicas that did not answer
+   * @param silentReplicas the electable replicas that did not answer
    */
   record Result(List<Node> currentBrokers, Set<Node> silentReplicas) {}
 
@@ -51,9 +53,13 @@ final class LeaderVerifier implements AutoCloseable {
   }
 
   /** Must be called after {@code ranges} were fetched. */
-  Result verifyLeaders(TopicDescription topic, Map<TopicPartition, LogRange> ranges) {
+  Result verifyLeaders(
+      TopicDescription topic, Map<TopicPartition, LogRange> ranges, int minInSyncCount) {
     Set<Node> replicas = new HashSet<>();
-    topic.partitions().forEach(partition -> replicas.addAll(partition.isr()));
+    for (TopicPartitionInfo partition : topic.partitions()) {
+      replicas.addAll(
+          partition.isr().size() < minInSyncCount ? partition.replicas() : partition.isr());
+    }
     Map<Node, MetadataResponse> replies = fetchMetadata(replicas);
     replicas.removeAll(replies.keySet());
     for (MetadataResponse reply : replies.values()) {

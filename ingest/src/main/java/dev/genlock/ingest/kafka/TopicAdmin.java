@@ -100,6 +100,15 @@ final class TopicAdmin implements AutoCloseable {
     }
   }
 
+  /** Returns {@code min.insync.replicas}, or the greatest int if it is unknown. */
+  int fetchMinInSyncCount() {
+    Config config = configurationReadable ? fetchConfiguration() : null;
+    ConfigEntry entry = config == null ? null : config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+    return entry == null || entry.value() == null
+        ? Integer.MAX_VALUE
+        : Integer.parseInt(entry.value());
+  }
+
   TopicDescription describeTopic() {
     DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
     return Objects.requireNonNull(

@@ -222,7 +222,8 @@ final class TopicReader implements AutoCloseable {
   }
 
   private void verifyLeaders(TopicDescription topic, Map<TopicPartition, LogRange> ranges) {
-    LeaderVerifier.Result result = leaderVerifier.verifyLeaders(topic, ranges);
+    LeaderVerifier.Result result =
+        leaderVerifier.verifyLeaders(topic, ranges, admin.fetchMinInSyncCount());
     silentReplicas = result.silentReplicas();
     if (!result.currentBrokers().isEmpty()) {
       String servers =

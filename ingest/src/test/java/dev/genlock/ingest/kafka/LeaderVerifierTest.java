@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderVerifierTest {
   private static final Uuid TOPIC_ID = new Uuid(1, 2);
@@ -43,10 +42,24 @@ class LeaderVerifierTest {
   }
 
   @Test
-  @ExpectedToFail("eligible-replica-election-advances-watermark")
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void eligibleReplicaOutsideTheInSyncSetExposesADeposedLeader() throws IOException {
     assertVerification(CURRENT_EPOCH - 1, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void outOfSyncReplicaMustAnswerOnlyBelowTheMinimum(int minInSyncCount) {
+    Node leader = new Node(1, "", -1);
+    List<Node> replicas = List.of(leader, new Node(2, "", -1));
+    TopicDescription topic =
+        new TopicDescription(
+            "stats", false, List.of(new TopicPartitionInfo(0, leader, replicas, List.of(leader))));
+
+    try (LeaderVerifier verifier = new LeaderVerifier(PartitionFixture.SETTINGS)) {
+      assertThat(verifier.verifyLeaders(topic, Map.of(), minInSyncCount).silentReplicas())
+          .containsExactlyInAnyOrderElementsOf(replicas.subList(0, minInSyncCount));
+    }
   }
 
   private static void assertVerification(int sampleEpoch, boolean isInSync) throws IOException {
@@ -70,7 +83,7 @@ class LeaderVerifierTest {
 
       LeaderVerifier.Result result;
       do {
-        result = verifier.verifyLeaders(topic, ranges);
+        result = verifier.verifyLeaders(topic, ranges, 2);
       } while (result.silentReplicas().contains(replica));
 
       assertThat(result.silentReplicas()).containsExactly(offlineReplica);
