@@ -22,7 +22,7 @@ reply from the voter whose cut had just healed. Cutting one follower for 15 s, a
 **Fix.** A follower that hears no leader asks for votes, on channels that the first fix keeps fresh. When such a request comes from a follower that has not replied for 1.5 s, the leader replaces its channel.
 It does so once until the follower acknowledges another entry. A periodic replacement was rejected, because a large entry on a slow link would never arrive. In the same 4 tries, the slowest read then took 0.22 s.
 
-A restarted voter that lacks entries asks for no votes, so it still waits for the retransmission. It is not ready meanwhile.
+A restarted voter that lacks entries asks for no votes, and needed [a further fix](bug-restarted-voter-waits-for-retransmission.md).
 
 **Test.** `RatisLogTest.leaderReplacesStalledConnectionsToAFollowerThatItCanReach`, which timed out before the fix.
 

@@ -22,7 +22,7 @@ final class FollowerChannel {
     this.proxies = proxies;
   }
 
-  /** Call it on a vote request, which shows that the follower is reachable but hears no leader. */
+  /** Call it on a vote request or a probe, which shows that the follower is reachable. */
   void replaceIfStalled() {
     FollowerInfo follower = appender.getFollower();
     long silenceNanos =

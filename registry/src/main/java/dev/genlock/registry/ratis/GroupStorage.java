@@ -16,10 +16,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,7 @@ final class GroupStorage implements AutoCloseable {
 
   private final GroupFiles files;
   private final VotersFile votersFile;
+  private final Object termLock = new Object();
   private final LogBounds bounds;
   private final DirectorySync logDirectorySync;
   private final Consumer<Throwable> onFatalError;
@@ -44,7 +45,6 @@ final class GroupStorage implements AutoCloseable {
           Thread.ofPlatform().name("genlock-log-bounds").daemon().factory());
   private volatile long truncationCount;
   private volatile @Nullable Exception failure;
-  private long unsavedTerm = -1;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
   private GroupStorage(GroupFiles files, LogBounds bounds, Consumer<Throwable> onFatalError) {
@@ -107,28 +107,27 @@ final class GroupStorage implements AutoCloseable {
   }
 
   /**
-   * Fails once Ratis has given up saving a term. It would otherwise continue without the term, or
+   * Saves the term and vote. A failure is fatal, because Ratis would continue without the term, or
    * as a candidate that never starts another election.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
-  void monitorTerm(RaftServer.Division division) {
-    boundsThread.scheduleWithFixedDelay(
-        () -> runOrFail(() -> checkTermSaved(division)),
-        0,
-        LogBounds.SYNC_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+  void saveTerm(RaftStorageMetadataFile file, RaftStorageMetadata metadata) throws IOException {
+    // In Ratis 3.2.2 a candidate's save can overlap, or follow, that of a later vote.
+    synchronized (termLock) {
+      long savedTerm = file.getMetadata().getTerm();
+      boolean hasVote = !metadata.getVotedFor().toString().isEmpty();
+      if (metadata.getTerm() > savedTerm || (metadata.getTerm() == savedTerm && hasVote)) {
+        runOrFail(() -> persistTerm(file, metadata));
+      }
+    }
   }
 
-  /** A save in progress has a temporary file, except for an instant at its start and its end. */
-  private void checkTermSaved(RaftServer.Division division) throws IOException {
-    long term = division.getInfo().getCurrentTerm();
-    boolean unsaved =
-        !AtomicFileOutputStream.getTemporaryFile(files.getTermFile().toFile()).exists()
-            && division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < term;
-    if (unsaved && unsavedTerm == term) {
-      throw new UnsavedMetadataException(files.getTermFile());
+  private void persistTerm(RaftStorageMetadataFile file, RaftStorageMetadata metadata)
+      throws UnsavedMetadataException {
+    try {
+      file.persist(metadata);
+    } catch (IOException e) {
+      throw new UnsavedMetadataException(files.getTermFile(), e);
     }
-    unsavedTerm = unsaved ? term : -1;
   }
 
   /** See {@link VotersFile#addChecksum}. */

@@ -86,7 +86,6 @@ final class RatisGroup implements AutoCloseable {
     try {
       server.start();
       RaftServer.Division division = server.getDivision(directory.getGroupId());
-      guard.storage().monitorTerm(division);
       return new RatisGroup(server, division, guard);
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -196,6 +195,10 @@ final class RatisGroup implements AutoCloseable {
                   TermIndex.valueOf(position.lastEntryTerm(), position.lastEntryIndex()).toProto())
               .build());
     }
+  }
+
+  void replaceStalledChannel(Member follower) {
+    guard.replaceStalledChannel(follower.getPeerId().toByteString());
   }
 
   /** Lets {@code member} catch up, then makes it the voter at its address by joint consensus. */

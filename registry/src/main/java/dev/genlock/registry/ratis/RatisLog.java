@@ -189,6 +189,10 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     }
     connection.send(report == null ? new byte[] {FrameType.REGISTRY_MEMBER} : report.encodeFrame());
     Member member = request.member();
+    if (report != null && report.leading()) {
+      // A restarted voter that lacks entries sends probes, but no vote requests.
+      Objects.requireNonNull(group).replaceStalledChannel(member);
+    }
     if (report != null
         && report.leading()
         && !addingVoter

@@ -86,6 +86,7 @@ final class RatisStateMachine extends BaseStateMachine {
     storage.init(raftStorage);
     DirectorySync.force(raftStorage.getStorageDir().getRoot().toPath());
     reinitialize();
+    GuardedTermFile.installInLog(server.getDivision(groupId), groupStorage);
   }
 
   /** Ratis ignores a snapshot whose digest file is damaged. A snapshot has its own checksum. */

@@ -56,13 +56,18 @@ record RpcGuard(
         new ConcurrentHashMap<>());
   }
 
-  RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
-      throws IOException {
-    checkRecipient(request.getServerRequest());
-    FollowerChannel channel = followerChannels.get(request.getServerRequest().getRequestorId());
+  /** See {@link FollowerChannel#replaceIfStalled}. */
+  void replaceStalledChannel(ByteString followerId) {
+    FollowerChannel channel = followerChannels.get(followerId);
     if (channel != null) {
       channel.replaceIfStalled();
     }
+  }
+
+  RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    checkRecipient(request.getServerRequest());
+    replaceStalledChannel(request.getServerRequest().getRequestorId());
     if (!permitsVote(request)) {
       return createVoteRefusal(request);
     }

@@ -166,6 +166,27 @@ class RatisLogTest {
     }
   }
 
+  /** Its restart gate refuses its vote requests, because its log is behind. */
+  @Test
+  void leaderReplacesStalledConnectionsToARestartedFollowerThatLacksEntries() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      int follower = (group.waitForLeader() + 1) % 3;
+      group.stop(follower);
+      ServerSocket listener =
+          new ServerSocket(group.getConsensusPort(follower), 16, InetAddress.getLoopbackAddress());
+      listener.setSoTimeout(30_000);
+
+      try (Socket _ = listener.accept();
+          Socket _ = listener.accept()) {
+        listener.close();
+        group.commit("during the cut");
+
+        TestGroup.waitUntil(group.start(follower, false)::isVoter);
+        group.waitUntilAllApplied("during the cut");
+      }
+    }
+  }
+
   /** Ratis retains each attempt's chunks for 3 s, so frequent attempts exhaust the heap. */
   @Test
   void leaderDoesNotRepeatARefusedSnapshotWithEveryHeartbeat() throws IOException {

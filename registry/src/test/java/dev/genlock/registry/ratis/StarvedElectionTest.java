@@ -12,13 +12,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delays single steps of an election, as a lack of CPU does. */
 @Isolated("Injected code runs in every Ratis server of the process")
@@ -60,7 +63,6 @@ class StarvedElectionTest {
   }
 
   @Test
-  @ExpectedToFail("slow-term-save-counts-as-disk-failure")
   void termThatIsAboutToBeSavedIsNoDiskFailure() throws IOException {
     try (TestGroup group = new TestGroup(root, 1, RatisLog.DEFAULT_SNAPSHOT_INTERVAL)) {
       TestGroup.Node node = group.getNode(0);
@@ -76,6 +78,26 @@ class StarvedElectionTest {
       }
 
       assertThat(node.fatalError).isNotDone();
+    }
+  }
+
+  /** A candidate saves its term without the lock under which it votes for another candidate. */
+  @Test
+  void delayedSaveOfACandidateDoesNotEraseALaterVote() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, RatisLog.DEFAULT_SNAPSHOT_INTERVAL)) {
+      RaftLog log =
+          FieldSupport.extraction()
+              .fieldValue("group.division", RaftServer.Division.class, group.getNode(0).log)
+              .getRaftLog();
+      RaftStorageMetadata ownVote = log.loadMetadata();
+      RaftStorageMetadata laterVote =
+          RaftStorageMetadata.valueOf(ownVote.getTerm() + 1, RaftPeerId.valueOf("other"));
+      log.persistMetadata(laterVote);
+
+      log.persistMetadata(ownVote);
+      assertThat(log.loadMetadata()).isEqualTo(laterVote);
+      log.persistMetadata(RaftStorageMetadata.valueOf(laterVote.getTerm(), null));
+      assertThat(log.loadMetadata()).isEqualTo(laterVote);
     }
   }
 }
