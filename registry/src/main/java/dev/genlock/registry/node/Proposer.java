@@ -46,6 +46,7 @@ final class Proposer {
   private final ClusterClock clock;
   private final long proposerId;
   private final TreeMap<Long, Submission> submissions = new TreeMap<>();
+  private final TreeMap<Long, Command> heldCommands = new TreeMap<>();
   private long nextSequence;
   private long appliedSequence = -1;
 
@@ -66,7 +67,8 @@ final class Proposer {
   /** Runs exactly one of the callbacks, never inline. */
   void submit(Command command, Consumer<byte[]> onApplied, Consumer<GenlockException> onFailure) {
     long sequence = nextSequence++;
-    byte[] entry = new LogEntry(proposerId, sequence, clock.getTimeMicros(), command).encode();
+    boolean mayAppend = heldCommands.isEmpty() && clock.confirmTime();
+    byte[] entry = encodeEntry(sequence, command);
     if (entry.length > ConsensusLog.MAX_ENTRY_BYTES) {
       String message =
           "the change has %d bytes, but the limit is %d; split it"
@@ -80,7 +82,23 @@ final class Proposer {
             : INTERNAL_TIMEOUT_NANOS;
     EventLoop.Timer timeout = loop.schedule(timeoutNanos, () -> fail(sequence));
     submissions.put(sequence, new Submission(loop.getNanoTime(), timeout, onApplied, onFailure));
-    log.append(entry, () -> fail(sequence));
+    if (mayAppend) {
+      log.append(entry, () -> fail(sequence));
+    } else {
+      heldCommands.put(sequence, command);
+    }
+  }
+
+  /** Appends the commands that wait for {@link ClusterClock#confirmTime}, if it succeeds now. */
+  void appendHeldCommands() {
+    while (clock.confirmTime() && !heldCommands.isEmpty()) {
+      Map.Entry<Long, Command> held = heldCommands.pollFirstEntry();
+      log.append(encodeEntry(held.getKey(), held.getValue()), () -> fail(held.getKey()));
+    }
+  }
+
+  private byte[] encodeEntry(long sequence, Command command) {
+    return new LogEntry(proposerId, sequence, clock.getTimeMicros(), command).encode();
   }
 
   void onApplied(LogEntry entry, RegistryState.Outcome outcome) {
@@ -113,6 +131,7 @@ final class Proposer {
   }
 
   private void fail(long sequence) {
+    heldCommands.remove(sequence);
     Submission submission = submissions.remove(sequence);
     if (submission != null) {
       submission.timeout.cancel();

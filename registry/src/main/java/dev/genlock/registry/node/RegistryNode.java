@@ -285,29 +285,34 @@ public final class RegistryNode implements LogListener {
 
   /** A named leader has applied its log, so it knows the cluster version. */
   private boolean isSoleLeader() {
-    return settings.registryAddresses().size() == 1 && isNamedLeader();
+    return isSoleNode() && isNamedLeader();
+  }
+
+  private boolean isSoleNode() {
+    return settings.registryAddresses().size() == 1;
   }
 
   private boolean readsStoreClocks() {
-    return isSoleLeader() && getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3);
+    return (isSoleLeader() || clock.needsTieBreakers())
+        && getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3);
   }
 
   /**
    * Returns whether to read the wall clock of the sender of {@code message}. No process can
-   * register while the time is unknown, so then each counts that can decode the query.
+   * register while the time is unconfirmed, so then each counts that can decode the query.
    */
   private boolean isClockSource(NodeMessage message) {
     return switch (message) {
       case NodeMessage.LeaseRequest request -> {
         NodeInfo node = getImage().nodes().get(request.nodeId());
-        yield !clock.isKnown() || (node != null && node.incarnation() == request.incarnation());
+        yield !clock.confirmTime() || (node != null && node.incarnation() == request.incarnation());
       }
       case NodeMessage.Register request ->
-          !clock.isKnown()
+          !clock.confirmTime()
               && request.capabilities() != null
               && request.capabilities().clusterVersions().contains(getImage().clusterVersion());
       // A store node without a timeline reads the history before it registers.
-      case NodeMessage.AdminCall _ -> !clock.isKnown();
+      case NodeMessage.AdminCall _ -> !clock.confirmTime();
       case NodeMessage.WitnessRequest _ -> !isNamedLeader();
       default -> false;
     };
@@ -328,6 +333,7 @@ public final class RegistryNode implements LogListener {
 
   private void runTick() {
     loop.schedule(TICK_NANOS, this::runTick);
+    proposer.appendHeldCommands();
     transfers.removeIdleTransfers();
     long fencedEpoch = history.advanceFencedEpoch();
     if (leader != null) {
@@ -404,13 +410,11 @@ public final class RegistryNode implements LogListener {
   }
 
   private void handleMessage(NodeConnection connection, NodeMessage message) {
-    if ((isSoleLeader() || clock.needsTieBreakers())
-        && getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
-        && isClockSource(message)) {
+    if (readsStoreClocks() && isClockSource(message)) {
       connection.send(new RegistryMessage.WallTimeQuery(loop.getNanoTime()));
     }
     switch (message) {
-      case NodeMessage.WallTimeReply reply when settings.registryAddresses().size() == 1 ->
+      case NodeMessage.WallTimeReply reply when isSoleNode() ->
           clock.recordReading(
               reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
       case NodeMessage.WallTimeReply reply ->

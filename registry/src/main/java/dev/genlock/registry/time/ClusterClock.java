@@ -41,16 +41,48 @@ public final class ClusterClock {
   private long offsetMicros = UNKNOWN;
   private long minimumTimeMicros = UNKNOWN;
   private long adjustedMicros;
+  private long suspendedNanos;
+
+  /** The monotonic time of a forward jump of the wall clock that may have been a suspension. */
+  private long jumpMicros = UNKNOWN;
 
   /** While {@code isOnlyClock} is true, no readings can be had and the own wall clock decides. */
   public ClusterClock(EventLoop loop, BooleanSupplier isOnlyClock) {
     this.loop = loop;
     this.isOnlyClock = isOnlyClock;
     this.startNanos = loop.getNanoTime();
+    this.suspendedNanos = loop.getSuspendedNanos();
   }
 
   public boolean isKnown() {
     return offsetMicros != UNKNOWN;
+  }
+
+  /**
+   * Returns whether the time is known, and omits no suspension of this machine. A suspension looks
+   * like a step of the wall clock, so only later readings tell them apart.
+   */
+  public boolean confirmTime() {
+    long previousSuspendedNanos = suspendedNanos;
+    suspendedNanos = loop.getSuspendedNanos();
+    if ((suspendedNanos - previousSuspendedNanos) / 1000 > AGREEMENT_MICROS) {
+      jumpMicros = getMonotonicMicros();
+    }
+    if (isKnown() && jumpMicros != UNKNOWN) {
+      adjust();
+      jumpMicros = isJumpResolved() ? UNKNOWN : jumpMicros;
+    }
+    return isKnown() && jumpMicros == UNKNOWN;
+  }
+
+  private boolean isJumpResolved() {
+    List<Reading> later =
+        readings.values().stream()
+            .filter(reading -> reading.takenMicros - reading.roundTripMicros > jumpMicros)
+            .toList();
+    return loop.getWallTimeMicros() - getTimeMicros() <= AGREEMENT_MICROS
+        || later.stream().anyMatch(r -> Math.abs(r.wallOffset - offsetMicros) <= AGREEMENT_MICROS)
+        || (!later.isEmpty() && later.size() == readings.size());
   }
 
   /** Returns the cluster time, or {@link #UNKNOWN} until enough clocks have agreed. */

@@ -1,6 +1,7 @@
 package dev.genlock.registry.testing;
 
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.SuspensionMeter;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,6 +22,9 @@ public final class ManualLoop implements EventLoop {
   private long nowNanos;
   private long nextSequence;
   private long wallErrorMicros;
+  private long trueSuspendedNanos;
+  private final SuspensionMeter suspensionMeter =
+      new SuspensionMeter(this::getNanoTime, this::getWallTimeMicros);
 
   @Override
   public long getNanoTime() {
@@ -28,12 +32,22 @@ public final class ManualLoop implements EventLoop {
   }
 
   public long getTrueTimeMicros() {
-    return START_MICROS + nowNanos / 1000;
+    return START_MICROS + (nowNanos + trueSuspendedNanos) / 1000;
   }
 
   @Override
   public long getWallTimeMicros() {
     return getTrueTimeMicros() + wallErrorMicros;
+  }
+
+  @Override
+  public long getSuspendedNanos() {
+    return suspensionMeter.getSuspendedNanos();
+  }
+
+  /** Advances the true time while the monotonic clock stands still. */
+  public void suspendForMillis(long millis) {
+    trueSuspendedNanos += millis * 1_000_000;
   }
 
   public void setWallErrorMicros(long errorMicros) {

@@ -9,6 +9,7 @@ import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.registry.node.RegistryNode;
+import dev.genlock.registry.state.LogEntry;
 import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SoleRegistryClockTest {
   private static final long DAY_MICROS = 86_400_000_000L;
@@ -42,6 +44,66 @@ class SoleRegistryClockTest {
     registry.loop.setWallErrorMicros(DAY_MICROS);
     registry.loop.runForMillis(1000);
     assertThat(getErrorMicros(registry) - DAY_MICROS).isBetween(-10_000L, 10_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 3", "3, 2"})
+  void commandAndLeasesAfterASuspensionHaveThePresentTime(int storeCount, int clusterVersion) {
+    TestRegistry registry = new TestRegistry(storeCount, clusterVersion);
+    registry.loop.runForMillis(50);
+    FakeStoreNode store = registry.stores.get("n0");
+    registry.committedEntries.clear();
+    store.received.clear();
+
+    registry.loop.suspendForMillis(600_000);
+    long earliestMicros = registry.loop.getTrueTimeMicros() - 10_000;
+    registry.runCommand(_ -> {});
+    registry.loop.runForMillis(1000);
+
+    assertThat(registry.committedEntries)
+        .map(entry -> LogEntry.decode(entry).clusterTimeMicros())
+        .allMatch(timeMicros -> timeMicros > earliestMicros);
+    assertThat(store.getReceived(RegistryMessage.LeaseGrant.class))
+        .isNotEmpty()
+        .allMatch(grant -> grant.clusterTimeMicros() > earliestMicros);
+  }
+
+  @Test
+  void stepOfTheOwnClockDoesNotWaitForTheReadingOfAFailedStoreNode() {
+    TestRegistry registry = new TestRegistry(3);
+    registry.stores.get("n0").kill();
+    long startNanos = registry.loop.getNanoTime();
+
+    registry.loop.setWallErrorMicros(DAY_MICROS);
+    registry.runCommand(_ -> {});
+
+    assertThat(registry.loop.getNanoTime() - startNanos).isLessThan(500_000_000L);
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n0", "n1", "n2"})
+  void stepOfAMachineThatAlsoRunsAStoreNodeHasNoEffect(String nodeId) {
+    TestRegistry registry = new TestRegistry(3);
+
+    registry.stores.get(nodeId).wallErrorMicros = DAY_MICROS;
+    registry.loop.setWallErrorMicros(DAY_MICROS);
+    registry.runCommand(_ -> {});
+    registry.loop.runForMillis(1000);
+
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+  }
+
+  @Test
+  void firstStoreNodeRegistersAfterASuspension() {
+    TestRegistry registry = new TestRegistry(0);
+    registry.loop.suspendForMillis(600_000);
+    registry.loop.runForMillis(1000);
+
+    FakeStoreNode store = registry.startStore("n0", "zone0");
+    registry.loop.runUntil(2000, () -> store.getIncarnation() > 0);
+
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
   }
 
   @Test
