@@ -119,7 +119,7 @@ public final class RosterRepair {
     if (!health.findPrimaryCandidates(roster).isEmpty()) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
-          health.hasDurableMajority(roster)
+          health.hasDurableMajority(roster) || !editor.hasClusterVersion(ClusterVersion.RELEASE_0_3)
               ? "shard "
                   + shardId
                   + " needs no recovery: its primary "

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RosterChangeTest {
   private static final List<String> ALL = List.of("n0", "n1", "n2");
 
-  private final TestRegistry registry = new TestRegistry(3);
+  private TestRegistry registry = new TestRegistry(3);
 
   /** Shard 1 has the voters n0, n1 and n2, and the primary n0. */
   @BeforeEach
@@ -58,6 +58,17 @@ class RosterChangeTest {
     assertThatThrownBy(this::forceRecovery)
         .hasMessageNotContaining("needs no recovery")
         .hasMessageContainingAll("refuses writes", "primary n0", "start the nodes [n1, n2]");
+  }
+
+  /** Each node saves the text under the idempotency key, including those of release 0.2.0. */
+  @Test
+  void refusedRecoveryKeepsItsTextAtClusterVersion2() {
+    registry = new TestRegistry(3, 2);
+    createKeyspace();
+    kill("n1", "n2", "n3");
+
+    assertThatThrownBy(this::forceRecovery)
+        .hasMessage("shard 1 needs no recovery: its primary n0 is live");
   }
 
   @Test
