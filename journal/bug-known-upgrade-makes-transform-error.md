@@ -6,19 +6,19 @@
 
 **Cause.** 0.2.0 added the step and memory limits to dialect 1 instead of making them a new dialect.
 
-**Fix.** When the registry takes over the log or a backup of 0.1.0 at cluster version 3, it marks the views with `hasUnlimitedSteps`, and store nodes compile them without the step limit.
+**Fix.** When the registry takes over the log or a backup of 0.1.0 at cluster version 3, it marks the views with `hasRelease1Limits`, and store nodes compile them without the step limit.
 The limit is part of a stored column's id, so a later view with the same expression shares no values with them. A cluster that 0.2.0 upgraded has served the error since, and keeps it.
 
 | Rejected | Reason |
 |---|---|
 | No limits in dialect 1 | It changes the generations of 0.2.0. |
 | A cheaper charge for searches | It repairs this example alone, and also changes values of 0.2.0. |
-| No memory limit for marked views | One legal row could again end the store nodes. A value that needs over 16 MiB therefore still becomes `TRANSFORM_ERROR` (`upgrade-applies-memory-limit`). |
+| No memory limit for marked views | One legal row could again end the store nodes. They got [a higher limit](bug-upgrade-applies-memory-limit.md) later. |
 
-**Training sets keep the limit.** Both releases write identical manifests for these definitions. From that file and one row, `training-set` gave `true` with 0.1.0 and `TRANSFORM_ERROR` with 0.2.0,
+**Training sets kept the limit** until manifests carried the mark. Both releases write identical manifests for these definitions. From that file and one row, `training-set` gave `true` with 0.1.0 and `TRANSFORM_ERROR` with 0.2.0,
 so a later release can match only one. An earlier attempt stopped there, but a store has the registry's history as a further input.
 
 **Test.** `UpgradeEndToEndTest`, `LogReplayTest.viewsOfRelease1HaveUnlimitedStepsUnlessRelease2UpgradedThem` and `CostLimitTest.onlyAGenerationOfRelease1KeepsAValueThatWasServedBeforeTheStepLimit`.
-The last replaces an expected failure that demanded the value of every generation of dialect 1. `generationOfRelease1KeepsAValueThatWasServedBeforeTheMemoryLimit` is expected to fail.
+The last replaces an expected failure that demanded the value of every generation of dialect 1.
 
-**Cost.** As in 0.1.0, a row of such a view can take minutes. Its training row has `TRANSFORM_ERROR` where the store has a value. Images and backups of version 3 have one more field.
+**Cost.** As in 0.1.0, a row of such a view can take minutes. Images and backups of version 3 have one more field.

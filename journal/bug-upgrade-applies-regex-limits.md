@@ -6,8 +6,8 @@
 
 **Cause.** 0.2.0 added the limits of `RegexScanner` to dialect 1.
 
-**Fix.** The literal patterns of a view that was [taken over from 0.1.0](bug-known-upgrade-makes-transform-error.md) are limited only by the 12 MiB of the pattern cache. They cannot skip the scanner, because 0.1.0 accepted them without compiling them. A pattern from a column keeps all limits (`upgrade-applies-memory-limit`).
+**Fix.** The literal patterns of a view that was [taken over from 0.1.0](bug-known-upgrade-makes-transform-error.md) are limited only by the 12 MiB of the pattern cache. They cannot skip the scanner, because 0.1.0 accepted them without compiling them. Patterns from columns [followed later](bug-upgrade-applies-memory-limit.md).
 
-**Test.** `CostLimitTest.onlyAGenerationOfRelease1KeepsALiteralPatternAboveTheLimits`.
+**Test.** `CostLimitTest.onlyAGenerationOfRelease1KeepsAPatternAboveTheLimits`.
 
 **Cost.** None.

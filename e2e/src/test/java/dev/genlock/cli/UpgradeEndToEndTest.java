@@ -127,7 +127,7 @@ class UpgradeEndToEndTest {
     assertThat(cluster.runForJson("history").required("entries"))
         .containsSequence(readJson("history.json").required("entries"));
     try (GenlockClient client = cluster.connectClient()) {
-      assertThat(client.getAdminClient().getView("prep", 1).hasUnlimitedSteps())
+      assertThat(client.getAdminClient().getView("prep", 1).hasRelease1Limits())
           .isEqualTo(release.equals("0.1.0"));
     }
   }

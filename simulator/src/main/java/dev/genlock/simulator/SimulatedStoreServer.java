@@ -140,7 +140,7 @@ final class SimulatedStoreServer implements Server {
                 loop.getRandom().nextLong(MAX_COMPILE_NANOS),
                 () ->
                     onCompiled.accept(
-                        view.hasUnlimitedSteps()
+                        view.hasRelease1Limits()
                             ? ViewTransform.compile(view.definition(), true)
                             : TRANSFORMS.computeIfAbsent(view.definition(), ViewTransform::compile),
                         null));

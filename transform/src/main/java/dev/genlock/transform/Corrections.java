@@ -127,15 +127,12 @@ final class Corrections {
           0,
           "matches",
           2,
-          site -> site.isStringLiteral(1, _ -> true),
+          _ -> true,
           x -> Regexes.getPattern((String) x[1], true).matcher((String) x[0]).find());
 
   private Corrections() {}
 
-  /**
-   * Exempts the literal patterns of a view of release 0.1.0 from the limits on work of later
-   * releases.
-   */
+  /** Exempts the patterns of a view of release 0.1.0 from the limits on work of later releases. */
   static CelAbstractSyntaxTree bindAcceptedPatterns(CelAbstractSyntaxTree ast) {
     return bindCalls(ast, Dialects.FIRST, List.of(ACCEPTED_PATTERN)).ast();
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,16 @@ import org.jspecify.annotations.Nullable;
  * last operand is reported. Charges depend on the expressions and values alone, so every node and
  * every training set stops at the same point. They are part of a generation's values: lowering a
  * limit or raising a charge changes results. A step is roughly a nanosecond.
+ *
+ * <p>Release 0.1.0 limited a feature only by the heap. With {@link #RELEASE_1_STEP_LIMIT}, one
+ * feature of the process at a time may therefore exceed {@link #MAX_LIVE_BYTES}.
  */
 final class CostMeter implements CelEvaluationListener {
   private static final long MAX_GROUP_STEPS = 1 << 28;
   static final long MAX_LIVE_BYTES = 16 << 20;
+  static final long RELEASE_1_STEP_LIMIT = Long.MAX_VALUE;
+  private static final long RELEASE_1_MAX_LIVE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final ReentrantLock LARGE_FEATURE_LOCK = new ReentrantLock(true);
 
   static final int NODE_STEPS = 64;
   private static final int ERROR_STEPS = 8192;
@@ -54,6 +61,7 @@ final class CostMeter implements CelEvaluationListener {
   private long[] valueBytes = new long[0];
   private long remainingSteps;
   private long liveBytes;
+  private boolean hasRelease1Limits;
 
   /**
    * Returns the steps of each feature. Those that read a string, bytes or list column get equal
@@ -84,6 +92,7 @@ final class CostMeter implements CelEvaluationListener {
       valueBytes = new long[plan.getIdLimit()];
     }
     remainingSteps = stepLimit;
+    hasRelease1Limits = stepLimit == RELEASE_1_STEP_LIMIT;
     liveBytes = 0;
   }
 
@@ -91,6 +100,9 @@ final class CostMeter implements CelEvaluationListener {
     patternSizes.clear();
     Arrays.fill(values, 0, plan.getIdLimit(), null);
     Arrays.fill(valueBytes, 0, plan.getIdLimit(), 0);
+    if (LARGE_FEATURE_LOCK.isHeldByCurrentThread()) {
+      LARGE_FEATURE_LOCK.unlock();
+    }
   }
 
   /** Charges for decoding a column of {@code byteCount} bytes. */
@@ -188,8 +200,15 @@ final class CostMeter implements CelEvaluationListener {
   }
 
   private void checkMemory(long additionalBytes) {
-    if (liveBytes + additionalBytes > MAX_LIVE_BYTES) {
+    long byteCount = liveBytes + additionalBytes;
+    if (byteCount <= MAX_LIVE_BYTES) {
+      return;
+    }
+    if (!hasRelease1Limits || byteCount > RELEASE_1_MAX_LIVE_BYTES) {
       throw new LimitExceededError();
+    }
+    if (!LARGE_FEATURE_LOCK.isHeldByCurrentThread()) {
+      LARGE_FEATURE_LOCK.lock();
     }
   }
 

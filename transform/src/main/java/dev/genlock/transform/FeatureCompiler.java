@@ -37,7 +37,7 @@ final class FeatureCompiler {
       SourceDefinition source,
       RowLayout layout,
       FeatureDefinition feature,
-      boolean isFromRelease1) {
+      boolean hasRelease1Limits) {
     // The fingerprint covers only the canonical text, so the values must depend on nothing else.
     FeatureDefinition canonical =
         feature.expression() == null
@@ -48,7 +48,7 @@ final class FeatureCompiler {
     if (expression == null) {
       return new FeatureProgram.Copy(source.findColumnIndex(feature.toCanonicalExpression()));
     }
-    if (isFromRelease1) {
+    if (hasRelease1Limits) {
       expression = expression.withAst(Corrections.bindAcceptedPatterns(expression.ast()));
     }
     long[] code = PrimitiveCompiler.compile(expression, layout, feature.type());

@@ -40,7 +40,7 @@ final class RegexScanner {
 
   RegexScanner(String regex) {
     this.regex = regex;
-    while (index < regex.length() && fitsInCache()) {
+    while (index < regex.length() && isWithinLengthAndWeight()) {
       scanToken();
     }
   }
@@ -52,13 +52,15 @@ final class RegexScanner {
         && !foldsForever;
   }
 
-  /** Like {@link #isSafeToCompile}, but limits only the memory, not the time. */
+  /** Like {@link #isSafeToCompile}, but limits only the length and the weight in the cache. */
   boolean isPossibleToCompile() {
-    return fitsInCache() && !foldsForever;
+    return isWithinLengthAndWeight() && !foldsForever;
   }
 
-  private boolean fitsInCache() {
-    return size < Regexes.MAX_CACHE_WEIGHT && getWeight() < Regexes.MAX_CACHE_WEIGHT;
+  private boolean isWithinLengthAndWeight() {
+    return regex.length() <= MAX_LENGTH
+        && size < Regexes.MAX_CACHE_WEIGHT
+        && getWeight() < Regexes.MAX_CACHE_WEIGHT;
   }
 
   /** Returns the number of atoms and operators after repetitions are expanded. */

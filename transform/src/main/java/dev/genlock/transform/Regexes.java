@@ -37,12 +37,12 @@ final class Regexes {
     return getPattern(regex, false);
   }
 
-  /** Limits only the pattern's memory if {@code hasUnlimitedSteps}. */
-  static Pattern getPattern(String regex, boolean hasUnlimitedSteps) {
+  /** Limits only the pattern's length and memory if {@code hasRelease1Limits}. */
+  static Pattern getPattern(String regex, boolean hasRelease1Limits) {
     Entry entry = CACHE.getIfPresent(regex);
-    if (entry == null || !(hasUnlimitedSteps || entry.isWithinLimits())) {
+    if (entry == null || !(hasRelease1Limits || entry.isWithinLimits())) {
       RegexScanner scanner = new RegexScanner(regex);
-      if (!(hasUnlimitedSteps ? scanner.isPossibleToCompile() : scanner.isSafeToCompile())) {
+      if (!(hasRelease1Limits ? scanner.isPossibleToCompile() : scanner.isSafeToCompile())) {
         throw createError(regex, "it is too complex to compile");
       }
       entry =

@@ -42,13 +42,13 @@ public final class ViewTransform {
       ViewDefinition view,
       RowLayout sourceLayout,
       List<FeatureProgram> programs,
-      boolean hasUnlimitedSteps) {
+      boolean hasRelease1Limits) {
     this.sourceLayout = sourceLayout;
     outputLayout = RowLayout.of(view);
     this.programs = programs;
     stepLimits = CostMeter.computeStepLimits(programs);
-    if (hasUnlimitedSteps) {
-      Arrays.fill(stepLimits, Long.MAX_VALUE);
+    if (hasRelease1Limits) {
+      Arrays.fill(stepLimits, CostMeter.RELEASE_1_STEP_LIMIT);
     }
     storedColumnsByFeature = new StoredColumn[programs.size()];
     storedColumns = createStoredColumns(view);
@@ -99,19 +99,19 @@ public final class ViewTransform {
     return compile(view, false);
   }
 
-  /** Compiles {@code view}, and omits the step limit if {@code hasUnlimitedSteps}. */
-  public static ViewTransform compile(ViewDefinition view, boolean hasUnlimitedSteps) {
+  /** Compiles {@code view}, with the cost limits of release 0.1.0 if {@code hasRelease1Limits}. */
+  public static ViewTransform compile(ViewDefinition view, boolean hasRelease1Limits) {
     RowLayout sourceLayout = SOURCE_LAYOUTS.computeIfAbsent(view.source(), RowLayout::of);
     List<FeatureProgram> programs = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
       try {
         programs.add(
-            FeatureCompiler.compile(view.source(), sourceLayout, feature, hasUnlimitedSteps));
+            FeatureCompiler.compile(view.source(), sourceLayout, feature, hasRelease1Limits));
       } catch (GenlockException e) {
         throw e.withContext("view " + view.name() + ", feature " + feature.name());
       }
     }
-    return new ViewTransform(view, sourceLayout, programs, hasUnlimitedSteps);
+    return new ViewTransform(view, sourceLayout, programs, hasRelease1Limits);
   }
 
   /** Compiles a sample view, because the first compilation loads classes for a second or more. */

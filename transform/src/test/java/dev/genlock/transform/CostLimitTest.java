@@ -19,6 +19,10 @@ import dev.genlock.core.row.RowLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +67,16 @@ class CostLimitTest {
     Map<String, Object> row = Map.of("cuisine", pattern);
     assertThat(evaluate("'abc'.matches(cuisine)", ValueType.BOOL, row)).isEqualTo(ERROR);
     assertThat(evaluate("matches('abc', cuisine) || true", ValueType.BOOL, row)).isEqualTo("true");
+    assertThat(evaluateInRelease1("matches('abc', cuisine) || true", row)).isEqualTo("true");
+  }
+
+  /** Each [: starts a search of the remaining pattern, whose charge is only linear. */
+  @Test
+  void patternAboveTheLengthLimitIsNotScanned() {
+    RegexScanner scanner = new RegexScanner("[" + "[:a".repeat(6000));
+
+    assertThat(scanner.getSize()).isEqualTo(new RegexScanner("").getSize());
+    assertThat(scanner.isPossibleToCompile()).isFalse();
   }
 
   @Test
@@ -72,7 +86,7 @@ class CostLimitTest {
     Map<String, Object> row =
         Map.of("cuisine", "a".repeat(68_000), "missing_text", "a".repeat(8000));
 
-    StoredColumn column = compileWithUnlimitedSteps(feature);
+    StoredColumn column = compileWithRelease1Limits(feature);
 
     assertThat(evaluateColumn(column, row)).isEqualTo("true");
     assertThat(evaluate(feature, row)).isEqualTo(ERROR);
@@ -81,17 +95,46 @@ class CostLimitTest {
   }
 
   @Test
-  @ExpectedToFail("upgrade-applies-memory-limit")
   void generationOfRelease1KeepsAValueThatWasServedBeforeTheMemoryLimit() {
     FeatureDefinition feature =
         FeatureDefinition.of("f", ValueType.BOOL, "size(cuisine.split(',')) > 1").withDialect(1);
     Map<String, Object> row = Map.of("cuisine", "a,".repeat(400_000));
 
-    assertThat(evaluateColumn(compileWithUnlimitedSteps(feature), row)).isEqualTo("true");
+    assertThat(evaluateColumn(compileWithRelease1Limits(feature), row)).isEqualTo("true");
+    assertThat(evaluate(feature, row)).isEqualTo(ERROR);
+  }
+
+  /** Together, the evaluations would need several times the heap. */
+  @Test
+  void concurrentLargeEvaluationsOfRelease1FitInTheHeap() throws Exception {
+    Map<String, Object> row = Map.of("cuisine", "a,".repeat(500_000));
+    Callable<String> evaluation = () -> evaluateInRelease1("size(cuisine.split(',')) > 1", row);
+    try (ExecutorService threads = Executors.newFixedThreadPool(16)) {
+      for (Future<String> result : threads.invokeAll(nCopies(16, evaluation))) {
+        assertThat(result.get()).isEqualTo("true");
+      }
+    }
   }
 
   @Test
-  void onlyAGenerationOfRelease1KeepsALiteralPatternAboveTheLimits() {
+  void evaluationOfRelease1CannotExhaustTheHeap() {
+    String loop = "size(vector.map(x, '" + "a".repeat(4000) + "'.split(''))) > 0";
+    FeatureDefinition listFeature =
+        FeatureDefinition.of("f", ValueType.LIST_STRING, "cuisine.split(',')").withDialect(1);
+    Map<String, Object> row = Map.of("cuisine", "a,".repeat(500_000));
+
+    assertThat(evaluateInRelease1(loop, LONG_LIST)).isEqualTo(ERROR);
+    assertThat(evaluateColumn(compileWithRelease1Limits(listFeature), row)).isEqualTo(ERROR);
+  }
+
+  @Test
+  @ExpectedToFail("upgrade-applies-memory-limit")
+  void generationOfRelease1KeepsAValueThatNeedsHalfOfTheHeap() {
+    assertThat(evaluateInRelease1("size(cuisine.split('')) > 1", LONG_TEXT)).isEqualTo("true");
+  }
+
+  @Test
+  void onlyAGenerationOfRelease1KeepsAPatternAboveTheLimits() {
     String pattern =
         IntStream.range(10, 90)
             .mapToObj("[0-9a-f]{64}-%d"::formatted)
@@ -103,16 +146,23 @@ class CostLimitTest {
         FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches(missing_text)").withDialect(1);
     Map<String, Object> row = Map.of("cuisine", "a".repeat(64) + "-10", "missing_text", pattern);
 
-    assertThat(evaluateColumn(compileWithUnlimitedSteps(feature), row)).isEqualTo("true");
+    assertThat(evaluateColumn(compileWithRelease1Limits(feature), row)).isEqualTo("true");
     assertThat(evaluate(feature, row)).isEqualTo(ERROR);
-    assertThat(evaluateColumn(compileWithUnlimitedSteps(columnFeature), row)).isEqualTo(ERROR);
+    assertThat(evaluateColumn(compileWithRelease1Limits(columnFeature), row)).isEqualTo("true");
+    assertThat(evaluate(columnFeature, row)).isEqualTo(ERROR);
     FeatureDefinition hugeFeature =
         FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches('((a{1000}){1000}){1000}')")
             .withDialect(1);
-    assertThat(evaluateColumn(compileWithUnlimitedSteps(hugeFeature), row)).isEqualTo(ERROR);
+    assertThat(evaluateColumn(compileWithRelease1Limits(hugeFeature), row)).isEqualTo(ERROR);
   }
 
-  private static StoredColumn compileWithUnlimitedSteps(FeatureDefinition feature) {
+  private static String evaluateInRelease1(String expression, Map<String, Object> row) {
+    FeatureDefinition feature =
+        FeatureDefinition.of("f", ValueType.BOOL, expression).withDialect(1);
+    return evaluateColumn(compileWithRelease1Limits(feature), row);
+  }
+
+  private static StoredColumn compileWithRelease1Limits(FeatureDefinition feature) {
     var view = new ViewDefinition("v", TransformFixture.SOURCE, List.of(feature), null, null, null);
     return ViewTransform.compile(view, true).getStoredColumns().getFirst();
   }

@@ -23,7 +23,7 @@ public record ViewEntry(
     int keyspaceId,
     GenerationState state,
     long backfillEpoch,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnlimitedSteps) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasRelease1Limits) {
 
   static ViewEntry of(ViewGeneration view, int clusterVersion) {
     boolean embedsSource = clusterVersion == ClusterVersion.UNVERSIONED;
@@ -37,7 +37,7 @@ public record ViewEntry(
         view.keyspaceId(),
         view.state(),
         view.backfillEpoch(),
-        view.hasUnlimitedSteps());
+        view.hasRelease1Limits());
   }
 
   ViewGeneration toGeneration(SourceDefinition source) {
@@ -50,6 +50,6 @@ public record ViewEntry(
         keyspaceId,
         state,
         backfillEpoch,
-        hasUnlimitedSteps);
+        hasRelease1Limits);
   }
 }

@@ -8,8 +8,8 @@ import dev.genlock.core.definition.ViewDefinition;
  *
  * @param id the table id, unique among all source and view generations and never reused
  * @param backfillEpoch the epoch that started the newest backfill
- * @param hasUnlimitedSteps whether the cluster took it over directly from release 0.1.0, whose
- *     expressions had no step limit; always false below cluster version 3
+ * @param hasRelease1Limits whether the cluster took it over directly from release 0.1.0, whose
+ *     expressions had no step or memory limit; always false below cluster version 3
  */
 public record ViewGeneration(
     int id,
@@ -20,8 +20,8 @@ public record ViewGeneration(
     int keyspaceId,
     GenerationState state,
     long backfillEpoch,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnlimitedSteps) {
-  /** Creates a generation with the step limit. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasRelease1Limits) {
+  /** Creates a generation with the present cost limits. */
   public ViewGeneration(
       int id,
       int number,
@@ -34,7 +34,7 @@ public record ViewGeneration(
     this(id, number, fingerprint, definition, sourceId, keyspaceId, state, backfillEpoch, false);
   }
 
-  public ViewGeneration withUnlimitedSteps() {
+  public ViewGeneration withRelease1Limits() {
     return new ViewGeneration(
         id, number, fingerprint, definition, sourceId, keyspaceId, state, backfillEpoch, true);
   }
@@ -49,6 +49,6 @@ public record ViewGeneration(
         keyspaceId,
         newState,
         newBackfillEpoch,
-        hasUnlimitedSteps);
+        hasRelease1Limits);
   }
 }

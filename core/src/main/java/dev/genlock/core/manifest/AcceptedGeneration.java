@@ -2,6 +2,7 @@ package dev.genlock.core.manifest;
 
 import static dev.genlock.core.error.GenlockException.formatValue;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.ViewDefinition;
@@ -16,16 +17,21 @@ import org.jspecify.annotations.Nullable;
  * @param number its number in the cluster that created the manifest; another cluster may number the
  *     same {@code fingerprint} differently
  * @param sourceNumber the number of its source generation in that cluster, or null if unknown
+ * @param hasRelease1Limits whether that cluster evaluates it with the cost limits of release 0.1.0
  */
 public record AcceptedGeneration(
-    int number, String fingerprint, ViewDefinition definition, @Nullable Integer sourceNumber) {
+    int number,
+    String fingerprint,
+    ViewDefinition definition,
+    @Nullable Integer sourceNumber,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasRelease1Limits) {
   public AcceptedGeneration {
     Objects.requireNonNull(fingerprint, "fingerprint");
     Objects.requireNonNull(definition, "definition");
   }
 
   public AcceptedGeneration(int number, String fingerprint, ViewDefinition definition) {
-    this(number, fingerprint, definition, null);
+    this(number, fingerprint, definition, null, false);
   }
 
   public static AcceptedGeneration of(int number, ViewDefinition definition) {

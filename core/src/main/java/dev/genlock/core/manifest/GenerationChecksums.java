@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects edits of the fields of a manifest file that no fingerprint covers, because they differ
  * between clusters. Each generation's checksum ends its view's description: release 0.2.0 refuses a
- * file with an unknown field. The files of that release have no checksums.
+ * file with an unknown field. The files of that release have no checksums. For the same reason, the
+ * suffix and no field holds {@link AcceptedGeneration#hasRelease1Limits}.
  */
 final class GenerationChecksums {
-  private static final Pattern SUFFIX = Pattern.compile(" ?\\[genlock checksum (\\w{16})]\\z");
+  private static final String RELEASE_1_MARKER = ", limits of 0.1.0";
+  private static final Pattern SUFFIX =
+      Pattern.compile(
+          " ?\\[genlock checksum (\\w{16})(" + Pattern.quote(RELEASE_1_MARKER) + ")?]\\z");
 
   private GenerationChecksums() {}
 
@@ -32,16 +36,17 @@ final class GenerationChecksums {
   }
 
   private static AcceptedGeneration addChecksum(AcceptedGeneration generation) {
-    String suffix = "[genlock checksum " + computeChecksum(generation) + "]";
+    String marker = generation.hasRelease1Limits() ? RELEASE_1_MARKER : "";
+    String suffix = "[genlock checksum " + computeChecksum(generation) + marker + "]";
     String description = generation.definition().description();
     if (description == null) {
-      return replaceDescription(generation, suffix);
+      return replaceDescription(generation, suffix, false);
     }
     int length = description.length();
     while (length + 1 + suffix.length() > Names.MAX_TEXT_LENGTH) {
       length = description.offsetByCodePoints(length, -1);
     }
-    return replaceDescription(generation, description.substring(0, length) + " " + suffix);
+    return replaceDescription(generation, description.substring(0, length) + " " + suffix, false);
   }
 
   private static AcceptedGeneration verifyAndRemoveChecksum(AcceptedGeneration generation) {
@@ -53,31 +58,37 @@ final class GenerationChecksums {
     if (!suffix.find()) {
       return generation;
     }
-    if (!suffix.group(1).equals(computeChecksum(generation))) {
+    AcceptedGeneration decoded =
+        replaceDescription(
+            generation,
+            suffix.group().startsWith(" ") ? description.substring(0, suffix.start()) : null,
+            suffix.group(2) != null);
+    if (!suffix.group(1).equals(computeChecksum(decoded))) {
       throw GenlockException.invalidArgument(
-          ("the number, source_number or retention of %s@%d does not match its checksum %s; a"
+          ("the number, source_number, limits or retention of %s@%d does not match its checksum %s; a"
                   + " manifest cannot be edited")
               .formatted(generation.definition().name(), generation.number(), suffix.group(1)));
     }
-    return replaceDescription(
-        generation,
-        suffix.group().startsWith(" ") ? description.substring(0, suffix.start()) : null);
+    return decoded;
   }
 
   /** Shipped manifests depend on this result, so it must never change. */
   private static String computeChecksum(AcceptedGeneration generation) {
     Duration retention = generation.definition().source().retention();
-    return new CanonicalForm("genlock.accepted-generation.v1")
-        .add(generation.fingerprint())
-        .add(generation.number())
-        .add(generation.sourceNumber() == null ? null : generation.sourceNumber().toString())
-        .add(retention == null ? null : Long.toString(retention.toMillis()))
-        .computeHash()
-        .substring(0, 16);
+    CanonicalForm form =
+        new CanonicalForm("genlock.accepted-generation.v1")
+            .add(generation.fingerprint())
+            .add(generation.number())
+            .add(generation.sourceNumber() == null ? null : generation.sourceNumber().toString())
+            .add(retention == null ? null : Long.toString(retention.toMillis()));
+    if (generation.hasRelease1Limits()) {
+      form.add(RELEASE_1_MARKER);
+    }
+    return form.computeHash().substring(0, 16);
   }
 
   private static AcceptedGeneration replaceDescription(
-      AcceptedGeneration generation, @Nullable String description) {
+      AcceptedGeneration generation, @Nullable String description, boolean hasRelease1Limits) {
     ViewDefinition view = generation.definition();
     return new AcceptedGeneration(
         generation.number(),
@@ -89,7 +100,8 @@ final class GenerationChecksums {
             view.maxStaleness(),
             description,
             view.owner()),
-        generation.sourceNumber());
+        generation.sourceNumber(),
+        hasRelease1Limits);
   }
 
   private static List<ViewBinding> mapGenerations(

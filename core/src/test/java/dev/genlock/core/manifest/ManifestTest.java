@@ -198,7 +198,8 @@ class ManifestTest {
                 view.maxStaleness(),
                 description,
                 null),
-            1);
+            1,
+            false);
     return new Manifest(
         manifest.id(),
         manifest.features(),

@@ -237,7 +237,7 @@ public final class RegistryState {
       // The upgrade from release 0.1.0 stops all nodes, so none needs an intermediate version.
       editor.raiseClusterVersion(command.clusterVersion());
       if (editor.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
-        image.views().values().forEach(view -> editor.views.put(view.withUnlimitedSteps()));
+        image.views().values().forEach(view -> editor.views.put(view.withRelease1Limits()));
       }
       catalog.convertState(editor, clusterTimeMicros);
     }

@@ -8,8 +8,10 @@ import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.AdminRequest.CreateManifest;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.time.Instant;
@@ -338,7 +340,9 @@ class SalvagedCatalogTest extends RestoreFixture {
         target,
         catalog.exportCatalog(layout, Map.of(), List.of(), upgraded.getNow()).reply().catalog());
 
-    assertThat(target.findView("prep", 1).hasUnlimitedSteps()).isTrue();
+    assertThat(target.findView("prep", 1).hasRelease1Limits()).isTrue();
+    Manifest manifest = target.call(new CreateManifest(List.of("prep@1:*"), false));
+    assertThat(manifest.views().getFirst().getTrainedGeneration().hasRelease1Limits()).isTrue();
   }
 
   private void assertRemovedRowsCloseGate(byte[] catalog) {

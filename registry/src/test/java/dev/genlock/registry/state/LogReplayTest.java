@@ -81,7 +81,7 @@ class LogReplayTest {
     restarted.restoreSnapshot(node.takeSnapshot());
 
     assertThat(restarted.getImage().views().values())
-        .extracting(ViewGeneration::hasUnlimitedSteps)
+        .extracting(ViewGeneration::hasRelease1Limits)
         .containsOnly(version == RELEASE_0_3);
   }
 

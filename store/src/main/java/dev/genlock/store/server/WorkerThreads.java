@@ -62,7 +62,7 @@ final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseabl
         () -> {
           try {
             ViewTransform transform =
-                ViewTransform.compile(view.definition(), view.hasUnlimitedSteps());
+                ViewTransform.compile(view.definition(), view.hasRelease1Limits());
             finishCompilation(() -> onDone.accept(transform, null));
           } catch (RuntimeException e) {
             GenlockException failure =

@@ -44,7 +44,7 @@ class GenerationIndexTest {
               compilations.add(
                   () ->
                       onDone.accept(
-                          ViewTransform.compile(view.definition(), view.hasUnlimitedSteps()),
+                          ViewTransform.compile(view.definition(), view.hasRelease1Limits()),
                           null)),
           () -> notificationCount++);
   private ClusterImage image = ClusterImage.EMPTY;

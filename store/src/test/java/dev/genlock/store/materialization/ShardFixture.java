@@ -112,7 +112,7 @@ final class ShardFixture implements AutoCloseable {
             loop,
             (view, onDone) ->
                 onDone.accept(
-                    ViewTransform.compile(view.definition(), view.hasUnlimitedSteps()), null),
+                    ViewTransform.compile(view.definition(), view.hasRelease1Limits()), null),
             () -> {});
     WorkerPool workers =
         (task, onDone) ->

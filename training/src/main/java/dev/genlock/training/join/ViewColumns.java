@@ -43,7 +43,7 @@ final class ViewColumns {
   ViewColumns(Manifest manifest, int bindingIndex) {
     table = "view" + bindingIndex;
     generation = manifest.views().get(bindingIndex).getTrainedGeneration();
-    transform = ViewTransform.compile(generation.definition());
+    transform = ViewTransform.compile(generation.definition(), generation.hasRelease1Limits());
     layout = RowLayout.of(generation.definition());
     featureNames =
         manifest.features().stream()

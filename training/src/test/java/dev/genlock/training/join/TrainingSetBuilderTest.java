@@ -57,6 +57,7 @@ class TrainingSetBuilderTest {
   private String outputFileName = "output.parquet";
   private String definitions = DEFINITIONS;
   private String history = HISTORY;
+  private boolean hasRelease1Limits;
   private String historyPattern = "history.csv";
   private final List<TrainingSetRequest.Snapshot> snapshots = new ArrayList<>();
 
@@ -379,11 +380,26 @@ class TrainingSetBuilderTest {
         .hasMessageContainingAll("retention 1m", "max_staleness 1h", "cannot be edited");
   }
 
-  private void writeHistories(String firstRow, String secondRow) throws IOException {
-    String header = "id,event_time,seconds,_created_time\n";
-    history = header + firstRow;
-    Files.writeString(directory.resolve("history2.csv"), header + secondRow);
-    historyPattern = "history*.csv";
+  @Test
+  void generationOfRelease1HasNoStepLimit() throws Exception {
+    definitions =
+        DEFINITIONS
+            .replace("{name: seconds, type: int64}", "{name: text, type: string}")
+            .replace("3600 / seconds", "text.indexOf(text.substring(60000))");
+    history = "id,event_time,text\n1,2020-01-01 10:00," + "a".repeat(68_000) + "\n";
+    String entities = "id,event_time\n1,2020-01-01 10:30\n";
+    build("entities.csv", entities);
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(NULL, TRANSFORM_ERROR)");
+
+    hasRelease1Limits = true;
+    build("entities.csv", entities);
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(0, PRESENT)");
+    String json = Files.readString(directory.resolve("output.json"));
+    assertThat(Manifest.fromJson(json)).isEqualTo(createManifest());
+    assertThat(json).as("release 0.2.0 refuses unknown fields").doesNotContain("has_release");
+    assertThatThrownBy(() -> Manifest.fromJson(json.replace(", limits of 0.1.0", "")))
+        .hasMessageContaining("does not match its checksum");
   }
 
   private Path writeLabel(String fileName, String expression) {
@@ -403,7 +419,8 @@ class TrainingSetBuilderTest {
             .views()
             .getFirst();
     Manifest manifest = ManifestBuilder.build(List.of("prep@1:rate"), _ -> view, false);
-    AcceptedGeneration generation = new AcceptedGeneration(1, Fingerprints.compute(view), view, 1);
+    AcceptedGeneration generation =
+        new AcceptedGeneration(1, Fingerprints.compute(view), view, 1, hasRelease1Limits);
     return new Manifest(
         manifest.id(),
         manifest.features(),

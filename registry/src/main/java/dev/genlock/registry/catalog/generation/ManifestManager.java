@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestBuilder;
@@ -81,12 +82,14 @@ public final class ManifestManager {
       List<AcceptedGeneration> generations = new ArrayList<>();
       for (int viewId : binding.viewIds()) {
         GenerationRecord view = editor.views.get(editor.views.resolveId(viewId));
+        ViewGeneration unretired = editor.image.views.find(view.id());
         generations.add(
             new AcceptedGeneration(
                 view.name().number(),
                 view.fingerprint(),
                 editor.getViewDefinition(view.id()),
-                editor.sources.get(view.sourceId()).name().number()));
+                editor.sources.get(view.sourceId()).name().number(),
+                unretired != null && unretired.hasRelease1Limits()));
       }
       bindings.add(
           new ViewBinding(binding.alias(), binding.view(), binding.keyFields(), generations));

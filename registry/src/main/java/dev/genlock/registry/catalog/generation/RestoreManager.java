@@ -203,10 +203,10 @@ public final class RestoreManager {
           editor, source.id(), request.copiedVersions().get(editor.getSourceName(source.id())));
     }
 
-    boolean hasUnlimitedSteps =
+    boolean hasRelease1Limits =
         backup.image().clusterVersion() == ClusterVersion.UNVERSIONED && hasRelease3Rules(editor);
     for (ViewGeneration saved : backup.image().views().values()) {
-      ViewGeneration view = hasUnlimitedSteps ? saved.withUnlimitedSteps() : saved;
+      ViewGeneration view = hasRelease1Limits ? saved.withRelease1Limits() : saved;
       editor.image.views.put(
           view.state().isMaintained()
               ? view.withState(GenerationState.BACKFILLING, editor.image.getNextEpoch())

@@ -177,7 +177,7 @@ public final class SalvagedCatalog {
             .image()
             .views()
             .values()
-            .forEach(view -> editor.image.views.put(view.withUnlimitedSteps()));
+            .forEach(view -> editor.image.views.put(view.withRelease1Limits()));
       }
       StateConverter.convertState(editor);
     }
