@@ -36,11 +36,10 @@ final class JsonSchemaReader implements PayloadReader {
   @Override
   public @Nullable Object readPayload(byte[] bytes, int offset) {
     Object value =
-        RecordParser.readJson(Arrays.copyOfRange(bytes, offset, bytes.length), Object.class);
+        JsonFieldReader.readJson(Arrays.copyOfRange(bytes, offset, bytes.length), fieldSelector);
     if (rules.hasFieldRules() && value instanceof Map<?, ?> fields) {
       fields.keySet().stream()
           .map(String::valueOf)
-          .filter(fieldSelector)
           .forEach(
               name -> rules.checkField("$", name, () -> tagsByField.getOrDefault(name, List.of())));
     }

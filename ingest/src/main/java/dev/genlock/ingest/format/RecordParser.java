@@ -4,7 +4,6 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.json.JsonCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -91,17 +90,10 @@ public final class RecordParser {
       throw invalidArgument(
           "the bytes start with a schema id, not with JSON; set --format and --schema-registry");
     }
-    return selectFields(readJson(json, Map.class));
-  }
-
-  /** Omits the parser's message, which quotes the record. */
-  static <T> T readJson(byte[] json, Class<T> type) {
-    try {
-      return JsonCodec.read(json, type);
-    } catch (GenlockException error) {
-      throw invalidArgument(
-          "invalid JSON; expected one object with distinct field names and finite numbers");
+    if (JsonFieldReader.readJson(json, this::selectField) instanceof Map<?, ?> fields) {
+      return selectFields(fields);
     }
+    throw invalidArgument("invalid JSON; expected an object");
   }
 
   private static boolean hasHeader(byte[] bytes) {

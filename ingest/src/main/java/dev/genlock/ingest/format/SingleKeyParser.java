@@ -51,7 +51,7 @@ public final class SingleKeyParser {
   public @Nullable Object parseKey(byte[] key) {
     KeyFormat format = configuredFormat == null ? inferFormat(key) : configuredFormat;
     if (format == KeyFormat.JSON) {
-      return selectValue(RecordParser.readJson(key, Object.class));
+      return selectValue(JsonFieldReader.readJson(key, _ -> true));
     }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();

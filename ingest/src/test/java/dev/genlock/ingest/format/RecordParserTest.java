@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordParserTest {
   private static final String AVRO_ENUM =
@@ -291,6 +292,40 @@ class RecordParserTest {
     assertThatThrownBy(() -> parser.parseValue(value))
         .isInstanceOfSatisfying(
             SchemaRegistryException.class, error -> assertThat(error.isRetryable()).isTrue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NaN", "-Infinity", "[1, NaN]", "{\"a\": NaN}"})
+  void nonFiniteJsonNumberIsRejectedOnlyInADeclaredField(String value) {
+    replies.put("/schemas/ids/9", Map.of("schemaType", "JSON", "schema", "{}"));
+    RecordParser parser = createParser(RecordFormat.JSON);
+    byte[] undeclared = "{\"other\": %s, \"id\": \"a\"}".formatted(value).getBytes(UTF_8);
+    byte[] declared = "{\"price\": %s, \"id\": \"a\"}".formatted(value).getBytes(UTF_8);
+
+    assertThat(parser.parseValue(undeclared)).isEqualTo(Map.of("id", "a"));
+    assertThat(parser.parseValue(frame(9, undeclared))).isEqualTo(Map.of("id", "a"));
+    assertThatThrownBy(() -> parser.parseValue(declared)).hasMessageContaining("invalid JSON");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "7",
+        "[]",
+        "{'id': 1",
+        "{'id': 1} {}",
+        "{'id': null, 'id': 2}",
+        "{'other': [1}",
+        "{'other': nan}"
+      })
+  void malformedJsonIsRejected(String text) {
+    byte[] value = text.replace('\'', '"').getBytes(UTF_8);
+
+    assertThatThrownBy(() -> createParser(RecordFormat.JSON).parseValue(value))
+        .isInstanceOf(GenlockException.class)
+        .hasMessageContaining("invalid JSON");
   }
 
   @Test
