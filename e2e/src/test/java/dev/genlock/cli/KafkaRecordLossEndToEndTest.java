@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -432,6 +433,65 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     } finally {
       server.stop(0);
     }
+  }
+
+  /** Release 0.2.0 ignored rules, so its checkpoint can follow such a record. */
+  @Test
+  void schemaRuleBeforeTheCheckpointStopsNoNode() throws Exception {
+    createTopic(1, Map.of());
+    sendValue(0, "\0\0\0\0\7" + formatRow(1, now, 10));
+    sendRow(0, 2, 20);
+    client
+        .openSession(client.openWriter(topic + "_stats", 1, null), "kafka")
+        .checkpoint(Map.of(getFirstPartitionName(), 1L), null);
+    String schema =
+        """
+        {"schemaType": "JSON", "schema": "{}", "ruleSet": {"domainRules":
+          [{"name": "r", "kind": "TRANSFORM", "mode": "READ", "type": "CEL"}]}}
+        """;
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(schema.getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      schemaRegistryUrl = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      KafkaIngester ingester = startIngester(null);
+
+      waitUntil(
+          () ->
+              assertThat(ingester.getTermination().isDone() || readValue(2).equals(20.0)).isTrue());
+      assertThat(ingester.getTermination()).isNotDone();
+
+      sendValue(0, "\0\0\0\0\7" + formatRow(3, now, 30));
+      assertThat(ingester.getTermination()).failsWithin(TIMEOUT);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void storeOrdersTheRowsThatFollowAnExpiredDelete() throws Exception {
+    createTopic(1, Map.of());
+    producer.send(new ProducerRecord<>(topic, 0, now.toEpochMilli(), "1", (String) null)).get();
+    List<Object> servedValues = new ArrayList<>();
+
+    for (int ageSeconds : List.of(20, 30, 10)) {
+      String createdField = ", \"_created_time\": \"%s\"}".formatted(now.minusSeconds(ageSeconds));
+      sendValue(0, formatRow(1, now, ageSeconds).replace("}", createdField));
+      try (KafkaIngester _ = startIngester(null)) {
+        waitUntilCaughtUp(servedValues.size() + 2L);
+      }
+      deleteRecordsBefore(servedValues.size() + 2L);
+      servedValues.add(readValue(1));
+    }
+
+    assertThat(servedValues).containsExactly(20.0, 20.0, 10.0);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.OffsetOrder;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.concurrent.CompletableFuture;
@@ -102,10 +103,15 @@ public final class BulkClient {
                 reply -> RequestRetrier.expectReply(reply, ClientReply.Inputs.class)));
   }
 
+  /** Returns whether the store nodes accept rows with an {@link OffsetOrder}, and report it. */
+  public boolean supportsOffsetOrder() {
+    return context.getExpectedClusterId() != null;
+  }
+
   /** Returns the times of the row of {@code key}. Below cluster version 3, they are absent. */
   public CompletableFuture<ClientReply.StoredTimes> readStoredTimesAsync(
       SourceGeneration source, byte[] key) {
-    if (context.getExpectedClusterId() == null) {
+    if (!supportsOffsetOrder()) {
       return CompletableFuture.completedFuture(ClientReply.StoredTimes.ABSENT);
     }
     long hash = KeyHash.compute(key, 0, key.length);

@@ -7,7 +7,7 @@ package dev.genlock.core.row;
  * offset 0   int   tag: the first 4 bytes of the generation's fingerprint
  * offset 4   long  event time, in microseconds
  * offset 12  byte  flags: 1 = tombstone, 2 = source row, 4 = has a {@link RowTrailer},
- *                  8 = ends with {@link DerivedColumns}
+ *                  8 = ends with {@link DerivedColumns}, 16 = has an {@link OffsetOrder}
  * offset 13  long  created time, in microseconds; source rows only
  * </pre>
  */
@@ -22,6 +22,7 @@ public final class RowHeader {
   public static final int SOURCE_FLAG = 2;
   public static final int TRAILER_FLAG = 4;
   public static final int DERIVED_FLAG = 8;
+  public static final int OFFSET_ORDER_FLAG = 16;
 
   private RowHeader() {}
 
@@ -39,7 +40,7 @@ public final class RowHeader {
     return sourceRow ? LittleEndian.getLong(row, offset + CREATED_TIME_OFFSET) : 0;
   }
 
-  /** Returns whether the row is a delete. A tombstone consists of its header only. */
+  /** Returns whether the row is a delete. A tombstone has no values. */
   public static boolean isTombstone(byte[] row, int offset) {
     return (row[offset + FLAGS_OFFSET] & TOMBSTONE_FLAG) != 0;
   }

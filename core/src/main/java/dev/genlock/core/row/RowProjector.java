@@ -8,6 +8,7 @@ public final class RowProjector {
   private final RowLayout fromLayout;
   private final RowWriter writer;
   private final int[] fromColumns;
+  private byte[] output = {};
 
   /** Requires {@code toSource.isExactProjectionOf(fromSource)}. */
   public RowProjector(SourceDefinition fromSource, SourceDefinition toSource) {
@@ -22,6 +23,16 @@ public final class RowProjector {
 
   /** Projects a valid row and returns the size of the result in {@link #getOutput}. */
   public int apply(byte[] row, int offset, int length) {
+    int size = copyValues(row, offset);
+    output = writer.getBuffer();
+    if (!OffsetOrder.isPresent(row, offset)) {
+      return size;
+    }
+    output = OffsetOrder.markRow(output, size, OffsetOrder.getStatedMicros(row, offset, length));
+    return output.length;
+  }
+
+  private int copyValues(byte[] row, int offset) {
     long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
     long createdTimeMicros = RowHeader.getCreatedTimeMicros(row, offset);
     if (RowHeader.isTombstone(row, offset)) {
@@ -36,6 +47,6 @@ public final class RowProjector {
 
   /** Returns the array that holds the last result at offset 0. {@link #apply} may replace it. */
   public byte[] getOutput() {
-    return writer.getBuffer();
+    return output;
   }
 }

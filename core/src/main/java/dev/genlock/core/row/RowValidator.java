@@ -4,12 +4,16 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import java.util.Objects;
 
-/** Accepts exactly the byte sequences that a {@link RowWriter} can produce from valid values. */
+/**
+ * Accepts exactly the byte sequences that a {@link RowWriter} can produce from valid values, and
+ * such source rows with an {@link OffsetOrder}.
+ */
 final class RowValidator {
   private RowValidator() {}
 
   static void validate(RowLayout layout, byte[] row, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, row.length);
+    length -= OffsetOrder.getFieldSize(row, offset, length);
     if (length > RowLayout.MAX_ROW_SIZE) {
       throw RowWriter.createSizeError(length);
     }
@@ -89,7 +93,9 @@ final class RowValidator {
       throw createError("its tag is %08x; expected %08x".formatted(tag, layout.getTag()));
     }
     int flags = row[offset + RowHeader.FLAGS_OFFSET];
-    if ((flags & ~RowHeader.TOMBSTONE_FLAG) != (layout.isSource() ? RowHeader.SOURCE_FLAG : 0)) {
+    int optionalFlags =
+        RowHeader.TOMBSTONE_FLAG | (layout.isSource() ? RowHeader.OFFSET_ORDER_FLAG : 0);
+    if ((flags & ~optionalFlags) != (layout.isSource() ? RowHeader.SOURCE_FLAG : 0)) {
       throw createError("its flags are " + flags);
     }
     long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);

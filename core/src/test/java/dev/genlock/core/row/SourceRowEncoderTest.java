@@ -76,6 +76,36 @@ class SourceRowEncoderTest {
         "field _delete: \"true\"", () -> encode(SOURCE, replaceField("_delete", "true")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 5", "true, 5", "true, -9223372036854775808"})
+  void offsetOrderSurvivesAProjectionAndATrailer(boolean isDelete, long statedMicros) {
+    SourceDefinition wider =
+        editView("columns:", "columns:\n      - {name: note, type: string}").source();
+    Map<String, Object> fields = new HashMap<>(ROW);
+    fields.putAll(Map.of("note", "new", "_delete", isDelete));
+    byte[] plain = encode(wider, fields);
+    byte[] marked = OffsetOrder.markRow(plain, plain.length, statedMicros);
+    RowProjector projector = new RowProjector(wider, SOURCE);
+
+    int length = projector.apply(marked, 0, marked.length);
+
+    RowLayout.of(SOURCE).validate(projector.getOutput(), 0, length);
+    byte[] stored = RowTrailer.setArrivalEpoch(projector.getOutput(), 0, length, 7);
+    assertTrue(OffsetOrder.isPresent(stored, 0));
+    assertEquals(statedMicros, OffsetOrder.getStatedMicros(stored, 0, stored.length));
+  }
+
+  @Test
+  void rowOfTheMaximumSizeMayHaveAnOffsetOrder() {
+    int textLength = RowLayout.MAX_ROW_SIZE - RowLayout.of(SOURCE).getFixedSize();
+    byte[] plain = encode(SOURCE, replaceField("cuisine", "x".repeat(textLength)));
+
+    byte[] marked = OffsetOrder.markRow(plain, plain.length, 5);
+
+    RowLayout.of(SOURCE).validate(marked, 0, marked.length);
+    assertEquals(textLength, RowLayout.of(SOURCE).getVariableLength(marked, 0, 1));
+  }
+
   @Test
   void projectionEqualsADirectWriteToTheOlderGeneration() {
     SourceDefinition wider =

@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A non-negative value that a checkpoint keeps for the next reader of a partition.
@@ -25,10 +26,10 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     FUTURE_TIMESTAMP(5),
     /** The last offset of that range, which begins at the marker's offset. */
     LAST_FUTURE_OFFSET(13),
-    /** The greatest created time of the records without a value. */
+    /** The greatest timestamp of the records without a value. */
     MAX_DELETE_TIME(14),
-    /** The greatest created time of the rows with {@code _delete}. */
-    MAX_FLAGGED_DELETE_TIME(15),
+    /** The base of {@link PartitionCursor#getOffsetMicros} from the offset on. */
+    ORDER_BASE(15),
     /** Records of a {@link RejectionWindow}, from the offset on. */
     REJECTIONS(CreatedTimeBase.REJECTION_MARKER_NUMBER),
     /** {@link BacklogScanner} has approved the start at the offset, for the source with this id. */
@@ -55,6 +56,10 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
                 new CheckpointMarker(
                     kind, base.partition(), base.position(), base.decodeMarkerValue()))
         .toList();
+  }
+
+  boolean isAtPosition(Map<String, Long> positions) {
+    return positions.getOrDefault(partition, -1L) == offset;
   }
 
   CreatedTimeBase encodeBase() {

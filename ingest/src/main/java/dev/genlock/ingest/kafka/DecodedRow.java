@@ -1,6 +1,7 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.OffsetOrder;
 import dev.genlock.core.row.RowHeader;
 import java.nio.ByteBuffer;
 
@@ -26,8 +27,10 @@ record DecodedRow(Kind kind, ByteBuffer key, byte[] bytes, long offsetMicros) {
     return RowHeader.getCreatedTimeMicros(bytes, 0);
   }
 
-  boolean isTombstone() {
-    return RowHeader.isTombstone(bytes, 0);
+  /** Returns a copy with an {@link OffsetOrder}. */
+  DecodedRow markOffsetOrder(long statedMicros) {
+    return new DecodedRow(
+        kind, key, OffsetOrder.markRow(bytes, bytes.length, statedMicros), offsetMicros);
   }
 
   void setTimes(long eventMicros, long createdMicros) {

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.core.row.OffsetOrder;
 import dev.genlock.ingest.kafka.CheckpointMarker.Kind;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.serving.ClientReply.StoredTimes;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Such a delete, and each row that follows it in its millisecond, is created at its {@link
  * DecodedRow#offsetMicros}, which exceeds the created times of all earlier records. So the times of
- * a stored row tell on which side of the delete it lies, in a replay too, and the entries here are
- * a cache of the store. See journal/kafka-ordering.md.
+ * a stored row tell on which side of the delete it lies, in a replay too. Its {@link OffsetOrder}
+ * holds the rest of a {@link Winner}, so the entries here are only a cache of the store. See
+ * journal/kafka-ordering.md.
  */
 final class DeleteOrderTracker {
   static final int MAX_BYTES = 16 << 20;
@@ -30,7 +33,8 @@ final class DeleteOrderTracker {
   /**
    * The record of a key and millisecond that wins so far.
    *
-   * @param statedMicros the created time before it was raised, or the minimum for a delete
+   * @param statedMicros the created time before it was raised, or {@link
+   *     OffsetOrder#NO_STATED_MICROS}
    * @param isOrdered whether it is a delete, or follows one of its millisecond
    */
   private record Winner(
@@ -71,27 +75,33 @@ final class DeleteOrderTracker {
   private final int maxByteCount;
   private final TimeBound fractionalEventTimes;
   private final TimeBound deleteTimes;
-  private final TimeBound flaggedDeleteTimes;
+  private final BooleanSupplier supportsOffsetOrder;
   private long byteCount;
 
   /** {@code savedBases} include those of other writers, whose records may have left the log. */
-  DeleteOrderTracker(List<CreatedTimeBase> savedBases, int maxByteCount) {
+  DeleteOrderTracker(
+      List<CreatedTimeBase> savedBases, int maxByteCount, BooleanSupplier supportsOffsetOrder) {
+    this.supportsOffsetOrder = supportsOffsetOrder;
     this.maxByteCount = maxByteCount;
     fractionalEventTimes = new TimeBound(savedBases, Kind.MAX_EVENT_TIME);
     deleteTimes = new TimeBound(savedBases, Kind.MAX_DELETE_TIME);
-    flaggedDeleteTimes = new TimeBound(savedBases, Kind.MAX_FLAGGED_DELETE_TIME);
+  }
+
+  /** Notes that the store may have rows up to {@code maxEventMicros} that no marker covers. */
+  void observeUnknownRows(long maxEventMicros) {
+    fractionalEventTimes.addTime(maxEventMicros, true);
   }
 
   /** Returns the values that a checkpoint must keep for the whole topic. */
   Map<Kind, Long> getMarkerValues() {
     return Map.of(
         Kind.MAX_EVENT_TIME, fractionalEventTimes.maxMicros,
-        Kind.MAX_DELETE_TIME, deleteTimes.maxMicros,
-        Kind.MAX_FLAGGED_DELETE_TIME, flaggedDeleteTimes.maxMicros);
+        Kind.MAX_DELETE_TIME, deleteTimes.maxMicros);
   }
 
   /**
-   * Sets the times with which {@code rows} are saved.
+   * Sets the times with which {@code rows} are saved, and replaces the ordered ones by marked
+   * copies.
    *
    * @param store returns the stored times of keys, after all earlier batches are saved
    */
@@ -100,7 +110,14 @@ final class DeleteOrderTracker {
     List<ByteBuffer> keys =
         rows.stream().filter(this::mayFollowEvictedRecord).map(DecodedRow::key).distinct().toList();
     Map<ByteBuffer, StoredTimes> storedTimes = keys.isEmpty() ? Map.of() : store.apply(keys);
-    rows.forEach(row -> orderRow(row, storedTimes.get(row.key())));
+    boolean marksRows = supportsOffsetOrder.getAsBoolean();
+    rows.replaceAll(
+        row -> {
+          Winner ordered = orderRow(row, storedTimes.get(row.key()));
+          return marksRows && ordered.isOrdered()
+              ? row.markOffsetOrder(ordered.statedMicros())
+              : row;
+        });
     evictEntries();
   }
 
@@ -111,12 +128,11 @@ final class DeleteOrderTracker {
   }
 
   private boolean mayFollowEvictedRecord(DecodedRow row) {
+    boolean mayFollowDelete = roundDown(row.getEventMicros()) <= deleteTimes.maxEvictedMicros;
     return switch (row.kind()) {
       case DELETE -> row.getEventMicros() < fractionalEventTimes.maxEvictedMicros;
-      case ROW_WITH_CREATED_TIME ->
-          Math.max(roundDown(row.getEventMicros()), row.getCreatedMicros())
-              <= deleteTimes.maxEvictedMicros;
-      case ROW -> false;
+      case ROW_WITH_CREATED_TIME -> mayFollowDelete;
+      case ROW -> mayFollowDelete && row.getCreatedMicros() < row.offsetMicros();
     };
   }
 
@@ -129,7 +145,7 @@ final class DeleteOrderTracker {
     Winner next;
     if (row.kind() == DecodedRow.Kind.DELETE) {
       eventMicros = previous == null ? eventMicros : previous.eventMicros();
-      next = new Winner(eventMicros, row.offsetMicros(), Long.MIN_VALUE, true);
+      next = new Winner(eventMicros, row.offsetMicros(), OffsetOrder.NO_STATED_MICROS, true);
     } else if (previous != null
         && previous.isOrdered()
         && (eventMicros > previous.eventMicros() || statedMicros >= previous.statedMicros())) {
@@ -138,9 +154,6 @@ final class DeleteOrderTracker {
       next = new Winner(eventMicros, statedMicros, statedMicros, false);
     }
     row.setTimes(next.eventMicros(), next.createdMicros());
-    if (row.kind() != DecodedRow.Kind.DELETE && row.isTombstone()) {
-      flaggedDeleteTimes.addTime(next.createdMicros(), false);
-    }
     // Every later delete supersedes an unordered row of a whole millisecond without an entry.
     if (next.supersedesRecord(cached)
         && (cached != null || next.isOrdered() || eventMicros != roundDown(eventMicros))) {
@@ -159,15 +172,14 @@ final class DeleteOrderTracker {
     if (stored == null) {
       return previous;
     }
-    long createdMicros = stored.createdMicros();
-    boolean isDelete =
-        stored.isTombstone()
-            && createdMicros <= deleteTimes.maxEvictedMicros
-            && createdMicros > flaggedDeleteTimes.maxMicros;
-    Winner saved = new Winner(stored.eventMicros(), createdMicros, Long.MIN_VALUE, isDelete);
-    return (isDelete || row.kind() == DecodedRow.Kind.DELETE)
-            && saved.precedesInMillisecond(row)
-            && saved.supersedesRecord(previous)
+    Winner saved =
+        new Winner(
+            stored.eventMicros(),
+            stored.createdMicros(),
+            stored.statedMicros(),
+            stored.hasOffsetOrder());
+    return saved.precedesInMillisecond(row)
+            && (previous == null || !previous.supersedesRecord(saved))
         ? saved
         : previous;
   }
@@ -184,8 +196,8 @@ final class DeleteOrderTracker {
     if (winner.eventMicros() != roundDown(winner.eventMicros())) {
       fractionalEventTimes.addTime(winner.eventMicros(), isEvicted);
     }
-    if (winner.statedMicros() == Long.MIN_VALUE) {
-      deleteTimes.addTime(winner.createdMicros(), isEvicted);
+    if (winner.isOrdered()) {
+      deleteTimes.addTime(roundDown(winner.eventMicros()), isEvicted);
     }
   }
 

@@ -132,14 +132,24 @@ public final class KafkaIngester implements AutoCloseable {
     definition = writer.getSource().definition();
     this.schemaRegistry = schemaRegistry;
     session = client.openSession(writer, settings.writerName());
-    reader.resumeSession(session);
+    LegacyCheckpoint legacyCheckpoint =
+        new LegacyCheckpoint(
+            session.getResumePositions(),
+            session.getResumeCreatedTimeBases(),
+            session.getResumeWatermark(),
+            client.getClusterTimeMicros());
+    reader.resumeSession(session, legacyCheckpoint);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
     recordClock =
         new RecordClock(
             client::getClusterTimeMicros, () -> Timestamps.toMicros(Instant.now()), () -> stopping);
     decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry, recordClock);
     deleteOrder =
-        new DeleteOrderTracker(session.getResumeCreatedTimeBases(), DeleteOrderTracker.MAX_BYTES);
+        new DeleteOrderTracker(
+            session.getResumeCreatedTimeBases(),
+            DeleteOrderTracker.MAX_BYTES,
+            client.getBulkClient()::supportsOffsetOrder);
+    legacyCheckpoint.boundEventTimes(deleteOrder);
     deleteResolver = new DeleteResolver(client.getBulkClient(), writer.getSource());
     uncheckpointedOffsets =
         new UncheckpointedOffsets(
@@ -414,22 +424,14 @@ public final class KafkaIngester implements AutoCloseable {
         || uncheckpointedOffsets.containsAnyOffset(positions)) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.UNSAVED_BASES, 0);
     }
-    // A batch of a compacted topic adds a base for each partition, and the topic's markers.
+    // A batch of a compacted topic adds two bases for each partition, and the topic's markers.
     int freeCount =
         CreatedTimeBase.MAX_COUNT
             - bases.size()
-            - positions.size()
+            - 2 * positions.size()
             - deleteOrder.getMarkerValues().size();
     rejectionWindows.keySet().retainAll(positions.keySet());
-    rejectionWindows.entrySet().stream()
-        .flatMap(
-            window ->
-                window
-                    .getValue()
-                    .getMarkers(
-                        window.getKey(),
-                        Math.ceilDiv(REJECTION_MARKER_COUNT, rejectionWindows.size()))
-                    .stream())
+    RejectionWindow.allocateMarkers(rejectionWindows, REJECTION_MARKER_COUNT).stream()
         .limit(Math.max(0, freeCount))
         .forEach(marker -> bases.add(marker.encodeBase()));
     return checkpoint;
@@ -448,10 +450,7 @@ public final class KafkaIngester implements AutoCloseable {
   /** Returns the values that this writer's last checkpoint has for the whole topic. */
   private LongStream findOwnTopicMarkers(CheckpointMarker.Kind kind) {
     return CheckpointMarker.decodeMarkers(session.getResumeCreatedTimeBases(), kind).stream()
-        .filter(
-            marker ->
-                session.getResumePositions().getOrDefault(marker.partition(), -1L)
-                    == marker.offset())
+        .filter(marker -> marker.isAtPosition(session.getResumePositions()))
         .mapToLong(CheckpointMarker::value);
   }
 
@@ -549,6 +548,8 @@ public final class KafkaIngester implements AutoCloseable {
   }
 
   private final class RecordListener implements TopicReader.Listener {
+    private boolean decodesRereadRecords = true;
+
     @Override
     public void onRecord(
         ConsumerRecord<byte[], byte[]> record,
@@ -600,6 +601,9 @@ public final class KafkaIngester implements AutoCloseable {
     @Override
     public void onRereadRecord(
         ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor, long clusterMicros) {
+      if (!decodesRereadRecords) {
+        return;
+      }
       try {
         long createdMicros =
             cursor.computeCreatedMicros(
@@ -610,6 +614,10 @@ public final class KafkaIngester implements AutoCloseable {
             decoder.decodeRow(record, parseRecord(record), cursor, createdMicros, clusterMicros));
       } catch (GenlockException | AmbiguousRecordException error) {
         LOG.debug("An earlier process has decided the record at {}", formatPosition(record), error);
+      } catch (SchemaRegistryException error) {
+        // These records only fill a cache, and each further one would fetch the schema again.
+        decodesRereadRecords = false;
+        LOG.warn("Not decoding the records before the checkpoint: {}", error.getMessage());
       }
     }
 

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * The position in one partition, and the created times of its records.
  *
  * <p>A created time is a base plus one microsecond for each offset, and the base rises just enough
- * to keep it at or after the record's timestamp and its row's own created time. So a later offset
- * has a later created time, and a replay computes the same times, or earlier ones if records were
- * removed. Checkpoints hold bases, because the record that set one can be removed. See
- * journal/kafka-ordering.md.
+ * to keep it at or after the record's timestamp. So a later offset has a later created time, and a
+ * replay computes the same times, or earlier ones if records were removed. Checkpoints hold bases,
+ * because the record that set one can be removed. See journal/kafka-ordering.md.
+ *
+ * <p>The <i>order base</i> also rises to the rows' own created times. Only the records that {@link
+ * DeleteOrderTracker} orders take their time from it.
  */
 final class PartitionCursor {
   static final int UNKNOWN_EPOCH = -1;
@@ -24,10 +26,12 @@ final class PartitionCursor {
 
   private final String name;
   private final NavigableMap<Long, Long> laterBases = new TreeMap<>();
+  private final NavigableMap<Long, Long> laterOrderBases = new TreeMap<>();
   private final FutureTimestamps futureTimestamps;
   private final FutureTimestamps futureCreatedTimes;
   private long nextOffset;
   private long baseMicros;
+  private long orderBaseMicros;
   private long previousTimestampMicros;
   private long endOffset;
   private long startOffset;
@@ -55,6 +59,8 @@ final class PartitionCursor {
     savedBases.stream()
         .filter(base -> !CheckpointMarker.isMarker(base))
         .forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
+    CheckpointMarker.decodeMarkers(savedBases, Kind.ORDER_BASE)
+        .forEach(marker -> laterOrderBases.merge(marker.offset(), marker.value(), Math::max));
     advanceTo(nextOffset);
   }
 
@@ -66,12 +72,20 @@ final class PartitionCursor {
     return nextOffset;
   }
 
-  /** Returns the base at the next offset, and those that were saved for later offsets. */
+  /** Returns the bases at the next offset, and those that were saved for later offsets. */
   List<CreatedTimeBase> getBases() {
     List<CreatedTimeBase> bases = new ArrayList<>();
     bases.add(new CreatedTimeBase(name, nextOffset, baseMicros));
     laterBases.forEach((offset, micros) -> bases.add(new CreatedTimeBase(name, offset, micros)));
+    if (orderBaseMicros > baseMicros) {
+      bases.add(encodeOrderBase(nextOffset, orderBaseMicros));
+    }
+    laterOrderBases.forEach((offset, micros) -> bases.add(encodeOrderBase(offset, micros)));
     return bases;
+  }
+
+  private CreatedTimeBase encodeOrderBase(long offset, long micros) {
+    return new CheckpointMarker(Kind.ORDER_BASE, name, offset, micros).encodeBase();
   }
 
   /**
@@ -167,9 +181,15 @@ final class PartitionCursor {
 
   void advanceTo(long offset) {
     nextOffset = Math.max(nextOffset, offset);
-    while (!laterBases.isEmpty() && laterBases.firstKey() <= nextOffset) {
-      baseMicros = Math.max(baseMicros, laterBases.pollFirstEntry().getValue());
+    baseMicros = applyReachedBases(laterBases, baseMicros);
+    orderBaseMicros = applyReachedBases(laterOrderBases, orderBaseMicros);
+  }
+
+  private long applyReachedBases(NavigableMap<Long, Long> basesByOffset, long micros) {
+    while (!basesByOffset.isEmpty() && basesByOffset.firstKey() <= nextOffset) {
+      micros = Math.max(micros, basesByOffset.pollFirstEntry().getValue());
     }
+    return micros;
   }
 
   /**
@@ -196,19 +216,27 @@ final class PartitionCursor {
     if (!tryAcceptTime(futureTimestamps, offset, timestampMicros, maxCreatedMicros)) {
       return Math.max(timestampMicros, maxCreatedMicros + 1);
     }
-    return getOffsetMicros(offset);
-  }
-
-  /** Returns the time of {@code offset}, or an upper bound if later records were read. */
-  long getOffsetMicros(long offset) {
+    raiseBase(offset, timestampMicros, maxCreatedMicros);
     return baseMicros + offset;
   }
 
-  boolean tryAcceptCreatedTime(long offset, long createdMicros, long maxCreatedMicros) {
-    return tryAcceptTime(futureCreatedTimes, offset, createdMicros, maxCreatedMicros);
+  /**
+   * Returns a time after the created times of all earlier records. If later records were read, it
+   * is an upper bound of that time.
+   */
+  long getOffsetMicros(long offset) {
+    return Math.max(baseMicros, orderBaseMicros) + offset;
   }
 
-  /** Raises the base to a record's time, unless that is too far ahead or was at an earlier read. */
+  boolean tryAcceptCreatedTime(long offset, long createdMicros, long maxCreatedMicros) {
+    if (!tryAcceptTime(futureCreatedTimes, offset, createdMicros, maxCreatedMicros)) {
+      return false;
+    }
+    raiseOrderBase(offset, createdMicros, maxCreatedMicros);
+    return true;
+  }
+
+  /** Returns false if a record's time is too far ahead, or was at an earlier read. */
   private boolean tryAcceptTime(
       FutureTimestamps rejected, long offset, long timeMicros, long maxCreatedMicros) {
     long timeMillis = timeMicros / MICROS_PER_MILLI;
@@ -219,13 +247,21 @@ final class PartitionCursor {
           offset, timeMillis, getOffsetMicros(Math.max(offset, endOffset)) / MICROS_PER_MILLI);
       return false;
     }
-    raiseBase(offset, timeMicros, maxCreatedMicros);
     return true;
   }
 
   /** Gives {@code offset} at least {@code createdMicros}, if the rest of the log stays in range. */
   void raiseBase(long offset, long createdMicros, long maxCreatedMicros) {
-    long maxBaseMicros = maxCreatedMicros - Math.max(offset, endOffset);
-    baseMicros = Math.max(baseMicros, Math.min(createdMicros - offset, maxBaseMicros));
+    baseMicros = Math.max(baseMicros, computeBase(offset, createdMicros, maxCreatedMicros));
+  }
+
+  /** Like {@link #raiseBase}, for the order base. */
+  void raiseOrderBase(long offset, long createdMicros, long maxCreatedMicros) {
+    orderBaseMicros =
+        Math.max(orderBaseMicros, computeBase(offset, createdMicros, maxCreatedMicros));
+  }
+
+  private long computeBase(long offset, long createdMicros, long maxCreatedMicros) {
+    return Math.min(createdMicros - offset, maxCreatedMicros - Math.max(offset, endOffset));
   }
 }

@@ -3,7 +3,11 @@ package dev.genlock.ingest.kafka;
 import dev.genlock.ingest.kafka.CheckpointMarker.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
@@ -56,10 +60,8 @@ final class RejectionWindow {
    * consecutive ones share a marker with their first offset and their latest timestamp.
    */
   List<CheckpointMarker> getMarkers(String partition, int maxMarkerCount) {
-    List<Rejection> saved = List.copyOf(rejections);
-    if (saved.size() > maxMarkerCount) {
-      saved = saved.stream().dropWhile(old -> !old.sharesWindow(rejections.getLast())).toList();
-    }
+    List<Rejection> saved =
+        rejections.size() > maxMarkerCount ? listRecentRejections() : List.copyOf(rejections);
     List<CheckpointMarker> markers = new ArrayList<>();
     int groupSize = Math.ceilDiv(saved.size(), maxMarkerCount);
     for (int index = 0; index < saved.size(); index += groupSize) {
@@ -73,6 +75,36 @@ final class RejectionWindow {
               millis * COUNT_RADIX + group.size()));
     }
     return markers;
+  }
+
+  /**
+   * Shares about {@code markerCount} markers among the windows of a topic, by partition. Rejections
+   * share a marker only if the recent ones of all partitions exceed that count.
+   */
+  static List<CheckpointMarker> allocateMarkers(
+      Map<String, RejectionWindow> windows, int markerCount) {
+    Map<String, Integer> recentCounts = new HashMap<>();
+    windows.forEach(
+        (partition, window) -> recentCounts.put(partition, window.listRecentRejections().size()));
+    int neededCount = recentCounts.values().stream().mapToInt(Integer::intValue).sum();
+    List<String> partitions =
+        windows.keySet().stream().sorted(Comparator.comparingInt(recentCounts::get)).toList();
+    List<CheckpointMarker> markers = new ArrayList<>();
+    for (int index = 0; index < partitions.size(); index++) {
+      String partition = partitions.get(index);
+      int recentCount = Objects.requireNonNull(recentCounts.get(partition));
+      neededCount -= recentCount;
+      int freeCount = markerCount - markers.size();
+      int shareCount = Math.min(recentCount, Math.ceilDiv(freeCount, partitions.size() - index));
+      int maxCount = Math.max(1, Math.max(shareCount, freeCount - neededCount));
+      markers.addAll(
+          Objects.requireNonNull(windows.get(partition)).getMarkers(partition, maxCount));
+    }
+    return markers;
+  }
+
+  private List<Rejection> listRecentRejections() {
+    return rejections.stream().dropWhile(old -> !old.sharesWindow(rejections.getLast())).toList();
   }
 
   private void removeRejectionsFrom(long offset) {

@@ -101,6 +101,7 @@ final class TopicReader implements AutoCloseable {
   private long storedDataMicros;
   private @Nullable Map<String, Long> deliveredPositions;
   private @Nullable String namePrefix;
+  private @Nullable LegacyCheckpoint legacyCheckpoint;
   private boolean positionsValid;
   private @Nullable Duration deleteRetention;
 
@@ -118,7 +119,8 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  void resumeSession(WriterSession session) {
+  void resumeSession(WriterSession session, LegacyCheckpoint legacyCheckpoint) {
+    this.legacyCheckpoint = legacyCheckpoint;
     resumePositions = session.getResumePositions();
     Instant storedDataTime = session.getStoredDataTime();
     storedDataMicros =
@@ -181,6 +183,9 @@ final class TopicReader implements AutoCloseable {
             long startOffset = resumed ? resumeStarts.getOrDefault(name, 0L) : range.startOffset();
             addCursor(partition, name, resumePositions.getOrDefault(name, startOffset))
                 .setStartOffset(startOffset);
+            if (legacyCheckpoint != null) {
+              legacyCheckpoint.boundCreatedTimes(getCursor(partition), range.endOffset());
+            }
             CheckpointMarker checkedStart = createCheckedStart(name, startOffset);
             if (getResumeBases(name).contains(checkedStart.encodeBase())) {
               getCursor(partition).setCheckedStart(checkedStart);

@@ -20,7 +20,7 @@ class DeleteOrderTrackerTest {
 
   private final List<ByteBuffer> queriedKeys = new ArrayList<>();
   private final DeleteOrderTracker tracker =
-      new DeleteOrderTracker(List.of(), DeleteOrderTracker.MAX_BYTES);
+      new DeleteOrderTracker(List.of(), DeleteOrderTracker.MAX_BYTES, () -> true);
   private StoredTimes storedTimes = StoredTimes.ABSENT;
 
   @Test
@@ -41,7 +41,8 @@ class DeleteOrderTrackerTest {
   void deleteOfAnEvictedRowSupersedesOnlyEarlierStoredRows(
       long storedEventMicros, long storedCreatedMicros, long expectedEventMicros) {
     overflowCache(5300);
-    storedTimes = new StoredTimes(storedEventMicros, storedCreatedMicros, false);
+    storedTimes =
+        new StoredTimes(storedEventMicros, storedCreatedMicros, storedCreatedMicros, false);
     DecodedRow delete = createDelete(5000, 6000);
 
     orderRows(delete);
@@ -67,7 +68,7 @@ class DeleteOrderTrackerTest {
   @ValueSource(booleans = {false, true})
   void replayedRowSupersedesTheDeleteThatTookItsEventTime(boolean sharesBatch) {
     overflowCache(5600);
-    storedTimes = new StoredTimes(5600, 5600, false);
+    storedTimes = new StoredTimes(5600, 5600, 5600, false);
     DecodedRow delete = createDelete(5000, 20_000);
     DecodedRow row = createRecord(Kind.ROW_WITH_CREATED_TIME, KEY, 5600, 5600, 20_001);
 
@@ -85,7 +86,7 @@ class DeleteOrderTrackerTest {
   @Test
   void laterRowOfTheBatchHidesNoOtherStoredRowFromADelete() {
     overflowCache(5700);
-    storedTimes = new StoredTimes(5700, 5700, false);
+    storedTimes = new StoredTimes(5700, 5700, 5700, false);
     DecodedRow delete = createDelete(5000, 20_000);
 
     orderRows(delete, createRecord(Kind.ROW_WITH_CREATED_TIME, KEY, 5600, 5600, 20_001));
@@ -103,7 +104,7 @@ class DeleteOrderTrackerTest {
 
   private void orderRows(DecodedRow... rows) {
     tracker.orderRows(
-        List.of(rows),
+        new ArrayList<>(List.of(rows)),
         keys -> {
           queriedKeys.addAll(keys);
           return Map.of(encodeKey(KEY), storedTimes);

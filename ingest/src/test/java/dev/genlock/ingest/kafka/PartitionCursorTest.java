@@ -145,7 +145,6 @@ class PartitionCursorTest {
 
   /** Release 0.2.0 did not raise the base to a row's own created time, and saved no markers. */
   @Test
-  @ExpectedToFail("replay-after-upgrade-undoes-push")
   void replayComputesNoLaterTimeThanTheEarlierRelease() {
     PartitionCursor original = new PartitionCursor("p", 0, List.of());
     original.assignCreatedMicros(0, NOW_MILLIS, MAX_CREATED_MICROS);

@@ -1,6 +1,7 @@
 package dev.genlock.ingest.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.EntityDefinition;
@@ -10,15 +11,18 @@ import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.json.JsonCodec;
-import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.OffsetOrder;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowOrder;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.serving.ClientReply.StoredTimes;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -64,9 +68,8 @@ final class PartitionFixture {
           null,
           MissingRevisionPolicy.STOP);
   private static final Comparator<byte[]> ROW_ORDER =
-      Comparator.<byte[]>comparingLong(row -> RowHeader.getEventTimeMicros(row, 0))
-          .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row, 0))
-          .thenComparing(Arrays::compareUnsigned);
+      (left, right) -> RowOrder.compare(left, 0, left.length, right, 0, right.length);
+  private static final RowLayout LAYOUT = RowLayout.of(SOURCE);
 
   /** A row whose value is its offset or, without {@code eventMicros}, a record without a value. */
   record LogRecord(
@@ -87,6 +90,9 @@ final class PartitionFixture {
   private final List<CreatedTimeBase> otherWriterBases = new ArrayList<>();
   private final List<CreatedTimeBase> checkpointBases = new ArrayList<>();
   private final Set<Integer> flaggedOffsets = new HashSet<>();
+  private final Set<Integer> compactedOffsets = new HashSet<>();
+  private boolean supportsOffsetOrder = true;
+  private @Nullable Instant watermark;
   private int startOffset;
   private int checkpointOffset;
   private PartitionCursor cursor;
@@ -107,6 +113,16 @@ final class PartitionFixture {
     flaggedOffsets.add(offset);
   }
 
+  /** The node reads no record at {@code offset} from now on. */
+  void compactRecord(int offset) {
+    compactedOffsets.add(offset);
+  }
+
+  /** Like release 0.2.0, the store then refuses marked rows and reports no times. */
+  void disableOffsetOrder() {
+    supportsOffsetOrder = false;
+  }
+
   int getCheckpointOffset() {
     return checkpointOffset;
   }
@@ -116,6 +132,10 @@ final class PartitionFixture {
     RowBatch batch = new RowBatch(5);
     int endOffset = (int) Math.min(log.size(), cursor.getNextOffset() + recordCount);
     for (int offset = (int) cursor.getNextOffset(); offset < endOffset; offset++) {
+      if (compactedOffsets.contains(offset)) {
+        cursor.advanceTo(offset + 1L);
+        continue;
+      }
       ConsumerRecord<byte[], byte[]> record = createRecord(offset);
       long createdMicros = cursor.assignCreatedMicros(offset, record.timestamp(), CLUSTER_MICROS);
       batch.addRow(decodeRow(record, createdMicros));
@@ -130,6 +150,7 @@ final class PartitionFixture {
 
   void saveCheckpoint() {
     checkpointOffset = (int) cursor.getNextOffset();
+    watermark = Timestamps.toInstant(cursor.getPreviousTimestampMicros());
     checkpointBases.clear();
     checkpointBases.addAll(cursor.getBases());
     deleteOrder
@@ -161,7 +182,17 @@ final class PartitionFixture {
     List<CreatedTimeBase> bases = new ArrayList<>(otherWriterBases);
     bases.addAll(checkpointBases);
     cursor = new PartitionCursor("p", checkpointOffset, bases);
-    deleteOrder = new DeleteOrderTracker(bases, forgetsRecords ? 0 : DeleteOrderTracker.MAX_BYTES);
+    deleteOrder =
+        new DeleteOrderTracker(
+            bases, forgetsRecords ? 0 : DeleteOrderTracker.MAX_BYTES, () -> supportsOffsetOrder);
+    LegacyCheckpoint legacyCheckpoint =
+        new LegacyCheckpoint(
+            checkpointBases.isEmpty() ? Map.of() : Map.of("p", (long) checkpointOffset),
+            bases,
+            watermark,
+            CLUSTER_MICROS);
+    legacyCheckpoint.boundEventTimes(deleteOrder);
+    legacyCheckpoint.boundCreatedTimes(cursor, log.size());
     decoder =
         new RecordDecoder(
             new SourceGeneration(5, 1, "", SOURCE, 1, List.of(), Map.of()),
@@ -170,13 +201,15 @@ final class PartitionFixture {
             new RecordClock(() -> CLUSTER_MICROS, () -> CLUSTER_MICROS, () -> false));
     for (int offset = startOffset; offset < checkpointOffset && !forgetsRecords; offset++) {
       ConsumerRecord<byte[], byte[]> record = createRecord(offset);
-      deleteOrder.observeSavedRow(decodeRow(record, cursor.getOffsetMicros(offset)));
+      long createdMicros = cursor.computeCreatedMicros(offset, record.timestamp(), CLUSTER_MICROS);
+      deleteOrder.observeSavedRow(decodeRow(record, createdMicros));
     }
   }
 
   /** Saves the value -1, as another client would. */
   void pushAtStoredEventTime(String key, long createdMicros) {
-    long eventMicros = Math.max(0, readStoredTimes(encodeKey(key)).eventMicros());
+    long eventMicros =
+        Math.max(0, StoredTimes.decodeRow(storedRows.get(encodeKey(key))).eventMicros());
     pushRow(
         Map.of("id", key, "time", Timestamps.toInstant(eventMicros), "value", -1), createdMicros);
   }
@@ -191,7 +224,7 @@ final class PartitionFixture {
     for (LogRecord record : log) {
       byte[] row = storedRows.get(encodeKey(record.key()));
       if (row != null && !RowHeader.isTombstone(row, 0)) {
-        values.put(record.key(), LittleEndian.getLong(row, row.length - Long.BYTES));
+        values.put(record.key(), LAYOUT.getLong(row, 0, 0));
       }
     }
     return values;
@@ -207,13 +240,7 @@ final class PartitionFixture {
   }
 
   private StoredTimes readStoredTimes(ByteBuffer key) {
-    byte[] row = storedRows.get(key);
-    return row == null
-        ? StoredTimes.ABSENT
-        : new StoredTimes(
-            RowHeader.getEventTimeMicros(row, 0),
-            RowHeader.getCreatedTimeMicros(row, 0),
-            RowHeader.isTombstone(row, 0));
+    return supportsOffsetOrder ? StoredTimes.decodeRow(storedRows.get(key)) : StoredTimes.ABSENT;
   }
 
   private void writeBatch(RowBatch batch) {
@@ -229,6 +256,8 @@ final class PartitionFixture {
   }
 
   private void saveRow(byte[] key, byte[] row) {
+    LAYOUT.validate(row, 0, row.length);
+    assertThat(supportsOffsetOrder || !OffsetOrder.isPresent(row, 0)).isTrue();
     storedRows.merge(ByteBuffer.wrap(key), row, BinaryOperator.maxBy(ROW_ORDER));
   }
 

@@ -3,6 +3,7 @@ package dev.genlock.ingest.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.ingest.kafka.PartitionFixture.LogRecord;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +11,8 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the rows that a partition's records leave with a model that applies them in order. */
 class PartitionOrderTest {
@@ -19,9 +20,6 @@ class PartitionOrderTest {
   private static final long MILLIS = 1_800_000_000_000L;
   private static final long MICROS = MILLIS * 1000;
   private static final List<String> KEYS = List.of("a", "b", "without_created_time");
-
-  /** The seeds below 1000 that show mid-log-writer-misorders-rows. */
-  private static final List<Integer> MISORDERED_SEEDS = List.of(5, 28, 313, 451, 583, 794);
 
   /** The offset from which a new writer reads. */
   private enum WriterStart {
@@ -39,20 +37,20 @@ class PartitionOrderTest {
   @Test
   void offsetOrdersDeletesIfWritersStartWithinTheLog() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      if (!MISORDERED_SEEDS.contains(seed)) {
-        checkSeed(seed, false, WriterStart.RANDOM_OFFSET);
-      }
+      checkSeed(seed, false, WriterStart.RANDOM_OFFSET);
     }
   }
 
   @Test
-  @ExpectedToFail("mid-log-writer-misorders-rows")
-  void offsetOrdersRowsIfWritersStartAfterTheirDelete() {
-    MISORDERED_SEEDS.forEach(seed -> checkSeed(seed, false, WriterStart.RANDOM_OFFSET));
+  void rememberedRecordsAreOrderedBeforeTheClusterUpgrade() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      PartitionFixture partition = new PartitionFixture(false);
+      partition.disableOffsetOrder();
+      checkSeed(seed, partition, WriterStart.LOG_START);
+    }
   }
 
   @Test
-  @ExpectedToFail("mid-log-writer-misorders-rows")
   void secondRowSupersedesTheFirstIfAWriterStartsAfterTheirDelete() {
     checkSecondRowOfNewWriter(2);
   }
@@ -98,7 +96,6 @@ class PartitionOrderTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-delete-misorders-rows, compacted-reinsert-loses-to-raised-row")
   void secondRowAfterAForgottenDeleteSupersedesTheFirst() {
     PartitionFixture partition = new PartitionFixture(true);
 
@@ -110,6 +107,70 @@ class PartitionOrderTest {
         new LogRecord("a", MILLIS, MICROS, MICROS + 200));
 
     assertThat(partition.readValues()).containsEntry("a", 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowAfterAForgottenDeleteKeepsItsStatedTime(boolean hasDeleteFlag) {
+    PartitionFixture partition = new PartitionFixture(true);
+    if (hasDeleteFlag) {
+      partition.setDeleteFlag(2);
+    }
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("b", MILLIS + 9, null, null),
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 200),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 100));
+    assertThat(partition.readValues()).isEqualTo(hasDeleteFlag ? Map.of() : Map.of("a", 2L));
+
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, MICROS, MICROS + 300));
+    assertThat(partition.readValues()).isEqualTo(Map.of("a", 4L));
+  }
+
+  @Test
+  void rowAfterACompactedDeleteSupersedesARaisedRow() {
+    PartitionFixture partition = new PartitionFixture(true);
+    partition.compactRecord(3);
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("b", MILLIS + 9, null, null),
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 100),
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 200));
+
+    assertThat(partition.readValues()).isEqualTo(Map.of("a", 4L));
+  }
+
+  @Test
+  void deleteFlagOfAnotherKeyHidesNoForgottenDelete() {
+    PartitionFixture partition = new PartitionFixture(true);
+    partition.setDeleteFlag(1);
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("b", MILLIS, MICROS, MICROS + 500),
+        new LogRecord("a", MILLIS, MICROS, MICROS - 100));
+
+    assertThat(partition.readValues()).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
+  void pushedDeleteIsOrderedByItsCreatedTime() {
+    PartitionFixture partition = new PartitionFixture(true);
+    partition.pushRow(
+        Map.of("id", "a", "time", Instant.ofEpochMilli(MILLIS), "_delete", true), MICROS + 500);
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("b", MILLIS + 9, null, null),
+        new LogRecord("a", MILLIS, MICROS, MICROS + 100));
+
+    assertThat(partition.readValues()).isEmpty();
   }
 
   /** A correction has replaced the first row, or an earlier process has rejected it. */
@@ -127,15 +188,19 @@ class PartitionOrderTest {
     assertThat(partition.readValues()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("old-checkpoint-loses-delete")
-  void deleteSupersedesARowBeforeACheckpointWithoutMarkers() {
+  @ParameterizedTest
+  @CsvSource({"400,", "0, 60000000"})
+  void deleteSupersedesARowBeforeACheckpointWithoutMarkers(
+      long eventDelayMicros, @Nullable Long createdDelayMicros) {
+    Long createdMicros = createdDelayMicros == null ? null : MICROS + createdDelayMicros;
     PartitionFixture partition = new PartitionFixture(true);
-    copyWithRestarts(partition, new LogRecord("a", MILLIS, MICROS + 400, null));
+    copyWithRestarts(
+        partition, new LogRecord("a", MILLIS, MICROS + eventDelayMicros, createdMicros));
     partition.removeCheckpointMarkers();
     partition.restartNode();
 
-    copyWithRestarts(partition, new LogRecord("a", MILLIS, null, null));
+    copyWithRestarts(
+        partition, new LogRecord("b", MILLIS, null, null), new LogRecord("a", MILLIS, null, null));
 
     assertThat(partition.readValues()).isEmpty();
   }
@@ -164,14 +229,14 @@ class PartitionOrderTest {
   }
 
   private static void checkSeed(int seed, boolean forgetsRecords, WriterStart writerStart) {
+    checkSeed(seed, new PartitionFixture(forgetsRecords), writerStart);
+  }
+
+  private static void checkSeed(int seed, PartitionFixture partition, WriterStart writerStart) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-    PartitionFixture partition = new PartitionFixture(forgetsRecords);
     List<LogRecord> log = partition.getLog();
     while (log.size() < 24) {
-      LogRecord record = generateRecord(random, log.size());
-      if (!forgetsRecords || !isSecondRowAfterDelete(log, record)) {
-        log.add(record);
-      }
+      log.add(generateRecord(random, log.size()));
     }
     int savedCount = 0;
     while (savedCount < log.size()) {
@@ -215,20 +280,6 @@ class PartitionOrderTest {
         millis + (random.nextInt(30) == 0 ? 20_000 : 0),
         millis * 1000 + 300L * random.nextInt(3),
         key.equals(KEYS.getLast()) ? null : createdMicros);
-  }
-
-  /** See {@link #secondRowAfterAForgottenDeleteSupersedesTheFirst}. */
-  private static boolean isSecondRowAfterDelete(List<LogRecord> log, LogRecord row) {
-    boolean hasRow = false;
-    for (LogRecord earlier : log.reversed()) {
-      if (row.createdMicros() != null && earlier.key().equals(row.key())) {
-        if (earlier.isDelete() && earlier.timestampMillis() == row.getTimeMicros() / 1000) {
-          return hasRow;
-        }
-        hasRow |= earlier.getTimeMicros() / 1000 == row.getTimeMicros() / 1000;
-      }
-    }
-    return false;
   }
 
   /** Returns the offset of each key's served row. */

@@ -7,6 +7,8 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.OffsetOrder;
+import dev.genlock.core.row.RowHeader;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,10 +98,30 @@ public record ClientReply(long requestId, Body body) {
   public record Inputs(byte @Nullable [] row, List<List<Integer>> columnsByFeature)
       implements Body {}
 
-  /** The times of a key's source row or tombstone. Both are {@code Long.MIN_VALUE} without one. */
-  public record StoredTimes(long eventMicros, long createdMicros, boolean isTombstone)
+  /**
+   * The times of a key's source row or tombstone. All are {@code Long.MIN_VALUE} without one.
+   *
+   * @param statedMicros the stated time if the row has an {@link OffsetOrder}, and otherwise its
+   *     created time
+   */
+  public record StoredTimes(
+      long eventMicros, long createdMicros, long statedMicros, boolean hasOffsetOrder)
       implements Body {
-    public static final StoredTimes ABSENT = new StoredTimes(Long.MIN_VALUE, Long.MIN_VALUE, false);
+    public static final StoredTimes ABSENT =
+        new StoredTimes(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
+
+    public static StoredTimes decodeRow(byte @Nullable [] row) {
+      if (row == null) {
+        return ABSENT;
+      }
+      long createdMicros = RowHeader.getCreatedTimeMicros(row, 0);
+      boolean hasOffsetOrder = OffsetOrder.isPresent(row, 0);
+      return new StoredTimes(
+          RowHeader.getEventTimeMicros(row, 0),
+          createdMicros,
+          hasOffsetOrder ? OffsetOrder.getStatedMicros(row, 0, row.length) : createdMicros,
+          hasOffsetOrder);
+    }
   }
 
   /** The registry's encoded reply. */

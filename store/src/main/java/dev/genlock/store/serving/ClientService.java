@@ -9,7 +9,6 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
@@ -364,12 +363,7 @@ public final class ClientService {
         Objects.requireNonNull(image.keyspaces().get(source.keyspaceId()))
             .getShardId(KeyHash.compute(read.key(), 0, read.key().length));
     byte[] row = findRow(getCurrentPrimary(shardId).getState(), source.id(), read.key());
-    return row == null
-        ? ClientReply.StoredTimes.ABSENT
-        : new ClientReply.StoredTimes(
-            RowHeader.getEventTimeMicros(row, 0),
-            RowHeader.getCreatedTimeMicros(row, 0),
-            RowHeader.isTombstone(row, 0));
+    return ClientReply.StoredTimes.decodeRow(row);
   }
 
   private static byte @Nullable [] findRow(ShardState state, int tableId, byte[] key) {
