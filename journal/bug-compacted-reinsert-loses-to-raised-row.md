@@ -1,4 +1,4 @@
-# After compaction, a reinserted row loses to an earlier one (open)
+# After compaction, a reinserted row loses to an earlier one
 
 **Found by** an independent tester of the Kafka connector's fixes.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The first row was raised to the time of its offset. The node reads no delete, so the second keeps its lower stated time.
 
-**Fix.** None. It needs the flag of [the forgotten delete](bug-forgotten-delete-misorders-rows.md).
+**Fix.** The first row [keeps its stated time in the store](bug-forgotten-delete-misorders-rows.md), and the second is compared with that.
+If the second states a lower time, it still loses: nothing in the compacted log shows that a delete lay between them.
 
-**Test.** `PartitionOrderTest.secondRowAfterAForgottenDeleteSupersedesTheFirst`, expected to fail, has the records that the node reads.
+**Test.** `PartitionOrderTest.rowAfterACompactedDeleteSupersedesARaisedRow`. The tester's script failed before the fix and passes after it.

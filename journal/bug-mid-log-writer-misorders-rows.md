@@ -1,4 +1,4 @@
-# A writer that starts after a delete misorders the rows that follow it (open)
+# A writer that starts after a delete misorders the rows that follow it
 
 **Found by** `PartitionOrderTest`, at seed 28. It was not run against a broker. After that failure the test started writers within the log only in the mode that generates no such rows,
 which hid the bug until a review restored those starts.
@@ -9,7 +9,6 @@ The first row stays served, although the second has the later `_created_time`. O
 **Cause.** The first row is stored with the time of its offset, because it follows the delete. The new writer reads nothing before its start, and the tombstone has left the store,
 so the second row keeps its stated time, which is lower. It is a third trigger of [the forgotten delete](bug-forgotten-delete-misorders-rows.md).
 
-**Fix.** None was attempted. The flag in the row format that the forgotten delete needs should close this case too.
+**Fix.** That of the forgotten delete: the stored row says that it follows a delete, and what it stated.
 
-**Test.** In `PartitionOrderTest`, `secondRowSupersedesTheFirstIfAWriterStartsAfterTheirDelete` and `offsetOrdersRowsIfWritersStartAfterTheirDelete` (the six seeds) are expected to fail.
-The first one's records pass if the writer starts at the delete. A `seedCount` above 1,000 reaches more failing seeds.
+**Test.** In `PartitionOrderTest`, `secondRowSupersedesTheFirstIfAWriterStartsAfterTheirDelete`, and `offsetOrdersDeletesIfWritersStartWithinTheLog`, which includes the six seeds again.

@@ -1,4 +1,4 @@
-# A delete misses a row from before a checkpoint of 0.2.0 (open)
+# A delete misses a row from before a checkpoint of 0.2.0
 
 **Found by** an independent tester of the Kafka connector's fixes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** That checkpoint has no bound on event times, and its base omits the rows' created times.
 
-**Fix.** None was attempted, for lack of time. Both could start at the present for such a checkpoint.
+**Fix.** `LegacyCheckpoint` supplies both. Event times are bounded by the limit on future times, which only costs reads. The [order base](bug-replay-after-upgrade-undoes-push.md) starts at the present,
+or at that limit after the old watermark if this is earlier.
 
-**Test.** `PartitionOrderTest.deleteSupersedesARowBeforeACheckpointWithoutMarkers`, expected to fail.
+**Test.** `PartitionOrderTest.deleteSupersedesARowBeforeACheckpointWithoutMarkers`. The tester's script failed before the fix and passes after it.
+
+**Remaining.** By the code, a row whose `_created_time` is after that start still survives, unless one of the 1,000 reread records has such a time too. The store cannot tell it from a later push, and a base in the future
+would let deletes supersede the pushes of the next 5 minutes. For the same reason, a delete that was unread at the upgrade supersedes a push of its millisecond from before the node's start.

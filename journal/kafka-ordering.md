@@ -52,11 +52,12 @@ timestamp or the saved watermark. It never rises so far that the end of the log 
 Four fixes each ordered one more sequence of rows and records without a value. `PartitionOrderTest` compares the store with a sequential model after every batch, under crashes,
 new writers and lost records, and failed on them at seed 3. Their shared fault was that a row's own `_created_time` says nothing about its offset.
 
-Now that time raises the partition's base, as a timestamp does, so the time of an offset exceeds every earlier created time. A delete, and each row that follows it in its millisecond, is
+Now that time raises the partition's order base, so the time of an offset exceeds every earlier created time. A delete, and each row that follows it in its millisecond, is
 created at the time of its offset. A stored row is then before a delete exactly if its created time is lower. A batch is ordered once, before it is written, from a cache that reads through to the store.
 
 | Alternative | Why not |
 |---|---|
 | No memory across records | Impossible while event times keep their microseconds. The same delete must lie above a row at 400 us if it follows that row, and below it otherwise. |
 | Raise a row only just above the delete | Built. A restarted node knows only a bound of the delete's time, so a replay computed lower times, and its next row lost (seed 981). |
-| A flag in the stored row that marks it as ordered by offset | It would close [the remaining case](bug-forgotten-delete-misorders-rows.md), but changes the row format of tables, logs and backups. Not built. |
+| A flag in the stored row that marks it as ordered by offset | Not enough alone, because the next row needs the time that this one stated. [The row now keeps both](bug-forgotten-delete-misorders-rows.md). |
+| One base for all records | Built. A replay then [created rows later than 0.2.0 had](bug-replay-after-upgrade-undoes-push.md). |

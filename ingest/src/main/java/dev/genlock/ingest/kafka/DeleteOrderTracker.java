@@ -178,7 +178,8 @@ final class DeleteOrderTracker {
             stored.createdMicros(),
             stored.statedMicros(),
             stored.hasOffsetOrder());
-    return saved.precedesInMillisecond(row)
+    return (saved.isOrdered() || row.kind() == DecodedRow.Kind.DELETE)
+            && saved.precedesInMillisecond(row)
             && (previous == null || !previous.supersedesRecord(saved))
         ? saved
         : previous;

@@ -118,9 +118,9 @@ final class PartitionFixture {
     compactedOffsets.add(offset);
   }
 
-  /** Like release 0.2.0, the store then refuses marked rows and reports no times. */
-  void disableOffsetOrder() {
-    supportsOffsetOrder = false;
+  /** Without it, as below cluster version 3, the store refuses marked rows and reports no times. */
+  void setOffsetOrderSupported(boolean isSupported) {
+    supportsOffsetOrder = isSupported;
   }
 
   int getCheckpointOffset() {

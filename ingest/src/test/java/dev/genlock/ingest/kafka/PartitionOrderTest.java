@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the rows that a partition's records leave with a model that applies them in order. */
 class PartitionOrderTest {
@@ -45,9 +46,27 @@ class PartitionOrderTest {
   void rememberedRecordsAreOrderedBeforeTheClusterUpgrade() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       PartitionFixture partition = new PartitionFixture(false);
-      partition.disableOffsetOrder();
+      partition.setOffsetOrderSupported(false);
       checkSeed(seed, partition, WriterStart.LOG_START);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void unmarkedStoredRowHidesNoRereadDelete(int upgradeOffset) {
+    PartitionFixture partition = new PartitionFixture(false);
+    List<LogRecord> records =
+        List.of(
+            new LogRecord("a", MILLIS, null, null),
+            new LogRecord("a", MILLIS, MICROS, MICROS - 200),
+            new LogRecord("a", MILLIS, MICROS, MICROS - 100));
+
+    for (int offset = 0; offset < records.size(); offset++) {
+      partition.setOffsetOrderSupported(offset >= upgradeOffset);
+      copyWithRestarts(partition, records.get(offset));
+    }
+
+    assertThat(partition.readValues()).isEqualTo(Map.of("a", 2L));
   }
 
   @Test
@@ -203,6 +222,26 @@ class PartitionOrderTest {
         partition, new LogRecord("b", MILLIS, null, null), new LogRecord("a", MILLIS, null, null));
 
     assertThat(partition.readValues()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("replayed-old-delete-undoes-push")
+  void replayOfADeleteOfTheEarlierReleaseUndoesNoPush() {
+    PartitionFixture partition = new PartitionFixture(false);
+    partition.getLog().add(new LogRecord("b", MILLIS, MICROS, MICROS + 120_000_000));
+    partition.getLog().add(new LogRecord("a", MILLIS, null, null));
+    partition.copyBatch(2);
+    partition.saveCheckpoint();
+    partition.removeCheckpointMarkers();
+    // Release 0.2.0 created the delete at its timestamp, so the push replaced it.
+    partition.removeStoredRow("a");
+    partition.pushRow(
+        Map.of("id", "a", "time", Instant.ofEpochMilli(MILLIS), "value", -1), MICROS + 1_000_000);
+
+    partition.startNewWriter(0);
+    partition.copyBatch(2);
+
+    assertThat(partition.readValues()).containsEntry("a", -1L);
   }
 
   private static void copyWithRestarts(PartitionFixture partition, LogRecord... records) {
