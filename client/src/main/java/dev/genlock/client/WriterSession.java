@@ -6,6 +6,7 @@ import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeBase;
@@ -48,6 +49,7 @@ public final class WriterSession implements AutoCloseable {
   private @Nullable String lastRejection;
   private @Nullable List<CreatedTimeBase> createdTimeBases;
   private @Nullable Map<String, Long> startPositions;
+  private @Nullable Instant completeSince;
   private volatile boolean fenced;
 
   WriterSession(
@@ -155,6 +157,15 @@ public final class WriterSession implements AutoCloseable {
     startPositions = Map.copyOf(positions);
   }
 
+  /**
+   * States that no record before this writer's first start is newer than {@code time}. Otherwise a
+   * source's first stream counts only from its first watermark. The checkpoints with positions send
+   * it once the cluster has version 3.
+   */
+  public synchronized void setCompleteSince(Instant time) {
+    completeSince = time;
+  }
+
   /** Reports an undecodable record with the next checkpoint. A long reason is truncated. */
   public synchronized void recordRejected(String reason) {
     rejectedRecordCount++;
@@ -202,7 +213,10 @@ public final class WriterSession implements AutoCloseable {
             lastRejection,
             createdTimeBases,
             ++checkpointCount,
-            startPositions);
+            startPositions,
+            positions.isEmpty() || context.getClusterVersion() < ClusterVersion.RELEASE_0_3
+                ? null
+                : completeSince);
     CompletableFuture<Void> checkpoint =
         CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
             .thenCompose(none -> client.callAdminAsync(request))

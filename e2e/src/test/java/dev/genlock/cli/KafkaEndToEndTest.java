@@ -453,7 +453,8 @@ class KafkaEndToEndTest extends KafkaFixture {
               URI.create("http://127.0.0.1:" + registry.getAddress().getPort()),
               null,
               null,
-              MissingRevisionPolicy.STOP);
+              MissingRevisionPolicy.STOP,
+              null);
       ingesters.add(KafkaIngester.start(client, settings, meters));
       waitUntilCaughtUp(5);
     } finally {
@@ -558,7 +559,8 @@ class KafkaEndToEndTest extends KafkaFixture {
                     null,
                     null,
                     null,
-                    MissingRevisionPolicy.STOP),
+                    MissingRevisionPolicy.STOP,
+                    null),
                 meters);
 
     properties.put("fetch.min.bytes", "many");

@@ -69,6 +69,7 @@ abstract class KafkaFixture {
   FeatureReader reader;
   Path manifest;
   @Nullable URI schemaRegistryUrl;
+  @Nullable Instant completeSince;
 
   @BeforeAll
   static void startServers() throws IOException {
@@ -172,7 +173,8 @@ abstract class KafkaFixture {
         schemaRegistryUrl,
         startTime,
         null,
-        MissingRevisionPolicy.STOP);
+        MissingRevisionPolicy.STOP,
+        completeSince);
   }
 
   KafkaIngester startIngester(@Nullable EpochUnit epochUnit) {

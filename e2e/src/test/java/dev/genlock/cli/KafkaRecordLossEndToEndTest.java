@@ -581,20 +581,50 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("late-record-hides-expired-records")
   void recordsThatExpiredSinceALoadAreAGapDespiteALateFirstRecord() throws Exception {
+    startAfterDeletedRecord(Duration.ofMinutes(30), Duration.ofMinutes(67));
+    assertThat(getSourceStatus().path("gaps")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("late-record-hides-expired-records")
+  void recordsThatWereDeletedEarlyAreAGapDespiteAFirstRecordBeyondTheRetention() throws Exception {
+    startAfterDeletedRecord(Duration.ofMinutes(30), Duration.ofDays(8));
+    assertThat(getSourceStatus().path("gaps")).isNotEmpty();
+  }
+
+  @Test
+  void recordsBeyondTheRetentionAreNoGapAfterALaterLoad() throws Exception {
+    startAfterDeletedRecord(Duration.ofDays(9), Duration.ofDays(8));
+    assertThat(getSourceStatus().path("gaps")).isEmpty();
+  }
+
+  @Test
+  void statedTimeOfTheDeletedRecordsEndsTheirGap() throws Exception {
+    startAfterDeletedRecord(Duration.ofMinutes(70), Duration.ofMinutes(67));
+    assertThat(getSourceStatus().path("gaps").toString()).contains("--complete-since");
+    ingesters.getLast().close();
+
+    completeSince = now.minus(Duration.ofMinutes(70));
+    startIngester(null);
+
+    waitUntil(() -> assertThat(getSourceStatus().path("gaps")).isEmpty());
+  }
+
+  /** The load is as of an hour ago. A current record keeps the segment from expiring. */
+  private void startAfterDeletedRecord(Duration deletedAge, Duration firstAge) throws Exception {
     createTopic(1, Map.of());
     Instant asOf = now.minus(Duration.ofHours(1));
     Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), formatRow(1, asOf, 10));
     cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of=" + asOf);
-    sendRowAt(-Duration.ofMinutes(30).toMillis(), 1, 20);
-    sendRowAt(-Duration.ofMinutes(67).toMillis(), 2, 30);
+    sendRowAt(-deletedAge.toMillis(), 1, 20);
+    sendRowAt(-firstAge.toMillis(), 2, 30);
+    sendRowAt(0, 3, 40);
     deleteRecordsBefore(1);
 
     startIngester(null);
 
-    waitUntilCaughtUp(2);
+    waitUntilCaughtUp(3);
     assertThat(readValue(1)).isNotEqualTo(20.0);
-    assertThat(getSourceStatus().path("gaps")).isNotEmpty();
   }
 }

@@ -57,6 +57,13 @@ final class IngestOptions {
   private @Nullable String startTime;
 
   @Option(
+      names = "--complete-since",
+      paramLabel = "TIME",
+      description =
+          "Ingest: states that no record which the broker deleted before this writer's first start is newer.")
+  private @Nullable String completeSince;
+
+  @Option(
       names = "--revision",
       paramLabel = "REVISION",
       description = "Ingest: the revision that the source generation declares.")
@@ -123,16 +130,17 @@ final class IngestOptions {
         values,
         format,
         schemaRegistry,
-        parseStartTime(),
+        parseTime("--start-from", startTime),
         keyFormat,
-        missingRevisionPolicy);
+        missingRevisionPolicy,
+        parseTime("--complete-since", completeSince));
   }
 
-  private @Nullable Instant parseStartTime() {
+  private static @Nullable Instant parseTime(String option, @Nullable String text) {
     try {
-      return startTime == null ? null : Timestamps.toInstant(Timestamps.parseMicros(startTime));
+      return text == null ? null : Timestamps.toInstant(Timestamps.parseMicros(text));
     } catch (GenlockException error) {
-      throw error.withContext("--start-from");
+      throw error.withContext(option);
     }
   }
 }

@@ -49,7 +49,8 @@ public final class SourceRoutes {
       @Nullable List<AdminRequest.SkippedPositions> skipped,
       long rejectedRecordCount,
       @Nullable String lastRejection,
-      @Nullable Long sequence) {}
+      @Nullable Long sequence,
+      @Nullable String completeSince) {}
 
   private record BeginLoadBody(Long rowCount, long byteCount) {}
 
@@ -159,7 +160,8 @@ public final class SourceRoutes {
             body.lastRejection(),
             null,
             body.sequence(),
-            null),
+            null,
+            parseTime("complete_since", body.completeSince())),
         request.getAdminOptions());
   }
 

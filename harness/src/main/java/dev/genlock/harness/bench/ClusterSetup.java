@@ -60,12 +60,13 @@ public final class ClusterSetup {
               () -> new LoadSink(GenlockClient.connect(addresses, options), sources),
               progress);
       Instant eventTime = Timestamps.toInstant(eventTimeMicros);
+      Instant asOf = Timestamps.toInstant(client.getClusterTimeMicros());
       List<AdminRequest.SealLoad> seals = new ArrayList<>();
       for (WorkloadView view : views) {
         long rowCount = rowCounts[view.getIndex()];
         seals.add(
             new AdminRequest.SealLoad(
-                view.getSourceName(), 1, rowCount, rowCount, null, eventTime, false));
+                view.getSourceName(), 1, rowCount, rowCount, asOf, eventTime, false));
       }
       admin.callAll(seals);
       admin.waitUntilReady(mapToGeneration(views, 1));

@@ -34,7 +34,13 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     REJECTIONS(CreatedTimeBase.REJECTION_MARKER_NUMBER),
     /** {@link BacklogScanner} has approved the start at the offset, for the source with this id. */
     CHECKED_START(8),
-    /** The time in microseconds from which a new writer reads every record of the topic. */
+    /**
+     * No record that the broker had deleted at the writer's first start is newer, in microseconds.
+     */
+    DELETED_UNTIL(CreatedTimeBase.DELETED_UNTIL_MARKER_NUMBER),
+    /**
+     * The time in microseconds from which a new writer reads every retained record of the topic.
+     */
     COMPLETE_SINCE(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER);
 
     private final int number;

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param kafkaProperties the Kafka client's properties, with at least {@code bootstrap.servers}
  * @param startTime where a writer without a checkpoint starts, or null for the oldest record
  * @param keyFormat the encoding of record keys, or null to infer it from the topic's rows
+ * @param completeSince no record that was deleted before the writer's first start is newer; null if
+ *     unknown
  */
 public record IngestSettings(
     GenerationName source,
@@ -35,7 +37,8 @@ public record IngestSettings(
     @Nullable URI schemaRegistry,
     @Nullable Instant startTime,
     @Nullable KeyFormat keyFormat,
-    MissingRevisionPolicy missingRevisionPolicy) {
+    MissingRevisionPolicy missingRevisionPolicy,
+    @Nullable Instant completeSince) {
   public static final String DEFAULT_WRITER_NAME = "kafka";
   public static final long DEFAULT_MAX_CONSECUTIVE_REJECTIONS = 100;
 

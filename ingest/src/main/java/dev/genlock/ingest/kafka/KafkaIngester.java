@@ -110,8 +110,11 @@ public final class KafkaIngester implements AutoCloseable {
   private @Nullable DatedCheckpoint checkpointBeforeRejections;
   private boolean isFinalCheckpoint;
 
-  /** No record before the start positions is newer; -1 if unknown. */
+  /** No retained record before the start positions is newer; -1 if unknown. */
   private long completeSinceMicros;
+
+  /** No record that was deleted before the first start is newer; -1 if unknown. */
+  private long deletedUntilMicros;
 
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
@@ -157,6 +160,8 @@ public final class KafkaIngester implements AutoCloseable {
     restoreRejectionWindows();
     completeSinceMicros =
         findOwnTopicMarkers(CheckpointMarker.Kind.COMPLETE_SINCE).max().orElse(-1);
+    deletedUntilMicros = findOwnTopicMarkers(CheckpointMarker.Kind.DELETED_UNTIL).max().orElse(-1);
+    applyStatedStart();
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -420,6 +425,9 @@ public final class KafkaIngester implements AutoCloseable {
     if (completeSinceMicros >= 0) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.COMPLETE_SINCE, completeSinceMicros);
     }
+    if (deletedUntilMicros >= 0) {
+      checkpoint.addTopicMarker(CheckpointMarker.Kind.DELETED_UNTIL, deletedUntilMicros);
+    }
     if ((!reader.isCompacted() && !isFinalCheckpoint)
         || uncheckpointedOffsets.containsAnyOffset(positions)) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.UNSAVED_BASES, 0);
@@ -435,6 +443,14 @@ public final class KafkaIngester implements AutoCloseable {
         .limit(Math.max(0, freeCount))
         .forEach(marker -> bases.add(marker.encodeBase()));
     return checkpoint;
+  }
+
+  private void applyStatedStart() {
+    Instant stated = settings.completeSince();
+    if (stated != null) {
+      long micros = Math.clamp(Timestamps.toMicros(stated), 0, client.getClusterTimeMicros());
+      deletedUntilMicros = deletedUntilMicros < 0 ? micros : Math.min(deletedUntilMicros, micros);
+    }
   }
 
   private void restoreRejectionWindows() {
@@ -622,8 +638,10 @@ public final class KafkaIngester implements AutoCloseable {
     }
 
     @Override
-    public void onFirstStart(Instant startTime, long sinceMicros) {
+    public void onFirstStart(Instant startTime, long sinceMicros, long deletedMicros) {
       completeSinceMicros = sinceMicros;
+      deletedUntilMicros = deletedMicros;
+      applyStatedStart();
       unsavedStartTime = startTime;
       watermarks.initializeWatermark(startTime);
     }

@@ -72,6 +72,10 @@ final class TopicAdmin implements AutoCloseable {
         : Duration.ofMillis(Long.parseLong(retention.value()));
   }
 
+  LogRetention fetchLogRetention() {
+    return LogRetention.fromConfig(configurationReadable ? fetchConfiguration() : null);
+  }
+
   private @Nullable Config fetchConfiguration() {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
     DescribeConfigsOptions options = new DescribeConfigsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);

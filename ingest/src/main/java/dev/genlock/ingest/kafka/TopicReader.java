@@ -69,9 +69,11 @@ final class TopicReader implements AutoCloseable {
     /**
      * Receives the time from which a writer without a checkpoint reads, before any record.
      *
-     * @param completeSinceMicros no record before the start offsets is newer; 0 if there is none
+     * @param completeSinceMicros no retained record before the start offsets is newer; 0 if there
+     *     is none
+     * @param deletedUntilMicros likewise, for the records that the broker has deleted
      */
-    void onFirstStart(Instant startTime, long completeSinceMicros);
+    void onFirstStart(Instant startTime, long completeSinceMicros, long deletedUntilMicros);
 
     /** Returns {@link BacklogScanner#findPassOverEndOffsets} for a writer without a checkpoint. */
     Map<Integer, Long> scanBacklogs(List<BacklogScanner.Backlog> backlogs);
@@ -368,6 +370,7 @@ final class TopicReader implements AutoCloseable {
     Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
         admin.fetchFirstRecords(topic, Objects.requireNonNullElse(startTime, Instant.EPOCH));
     long oldestMillis = Timestamps.toInstant(clusterMicros).toEpochMilli();
+    long deletedUntilMillis = fetchDeletedUntilMillis(topic, ranges, oldestMillis);
     long expiredMicros =
         deleteRetention == null
             ? Long.MIN_VALUE
@@ -394,7 +397,7 @@ final class TopicReader implements AutoCloseable {
       }
       oldestMillis = Math.min(oldestMillis, firstMillis);
       String name = prefix + entry.getKey().partition();
-      if (offset > 0) {
+      if (offset > range.startOffset()) {
         completeSinceMillis = Math.max(completeSinceMillis, firstMillis);
       }
       PartitionCursor cursor = addCursor(entry.getKey(), name, offset);
@@ -412,7 +415,19 @@ final class TopicReader implements AutoCloseable {
     }
     listener.onFirstStart(
         Instant.ofEpochMilli(Math.max(0, oldestMillis)),
-        TimeUnit.MILLISECONDS.toMicros(completeSinceMillis));
+        TimeUnit.MILLISECONDS.toMicros(completeSinceMillis),
+        TimeUnit.MILLISECONDS.toMicros(deletedUntilMillis));
+  }
+
+  private long fetchDeletedUntilMillis(
+      TopicDescription topic, Map<TopicPartition, LogRange> ranges, long nowMillis) {
+    LogRetention retention = admin.fetchLogRetention();
+    return admin.fetchFirstRecords(topic, Instant.EPOCH).entrySet().stream()
+        .filter(first -> Objects.requireNonNull(ranges.get(first.getKey())).startOffset() > 0)
+        .mapToLong(
+            first -> retention.computeDeletedUntilMillis(first.getValue().timestamp(), nowMillis))
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -66,7 +66,8 @@ final class PartitionFixture {
           null,
           null,
           null,
-          MissingRevisionPolicy.STOP);
+          MissingRevisionPolicy.STOP,
+          null);
   private static final Comparator<byte[]> ROW_ORDER =
       (left, right) -> RowOrder.compare(left, 0, left.length, right, 0, right.length);
   private static final RowLayout LAYOUT = RowLayout.of(SOURCE);

@@ -200,7 +200,8 @@ class RecordDecoderTest {
             null,
             null,
             keyFormat,
-            missingRevisionPolicy);
+            missingRevisionPolicy,
+            null);
     return new RecordDecoder(
         new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()),
         settings,

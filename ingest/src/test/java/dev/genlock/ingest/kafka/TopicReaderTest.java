@@ -83,7 +83,8 @@ class TopicReaderTest {
             null,
             null,
             null,
-            MissingRevisionPolicy.STOP),
+            MissingRevisionPolicy.STOP,
+            null),
         new SourceGeneration(5, 1, "", PartitionFixture.SOURCE, 1, List.of(), Map.of()));
   }
 }

@@ -537,6 +537,7 @@ public sealed interface AdminRequest<R> {
    *     one is ignored. With null, checkpoints apply in the order of their arrival.
    * @param startPositions for a writer that has passed over the start of its input: the position
    *     from which it writes every record of each partition. Null keeps the previous ones.
+   * @param completeSince no record before the writer's start is newer. It needs cluster version 3.
    */
   record CheckpointWriter(
       String source,
@@ -550,8 +551,38 @@ public sealed interface AdminRequest<R> {
       @Nullable String lastRejection,
       @Nullable List<CreatedTimeBase> createdTimeBases,
       @Nullable Long sequence,
-      @Nullable Map<String, Long> startPositions)
+      @Nullable Map<String, Long> startPositions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince)
       implements Change, SourceWrite {
+    public CheckpointWriter(
+        String source,
+        int generation,
+        String writer,
+        long token,
+        Map<String, Long> positions,
+        @Nullable Instant watermark,
+        List<SkippedPositions> skipped,
+        long rejectedRecordCount,
+        @Nullable String lastRejection,
+        @Nullable List<CreatedTimeBase> createdTimeBases,
+        @Nullable Long sequence,
+        @Nullable Map<String, Long> startPositions) {
+      this(
+          source,
+          generation,
+          writer,
+          token,
+          positions,
+          watermark,
+          skipped,
+          rejectedRecordCount,
+          lastRejection,
+          createdTimeBases,
+          sequence,
+          startPositions,
+          null);
+    }
+
     public CheckpointWriter(
         String source,
         int generation,

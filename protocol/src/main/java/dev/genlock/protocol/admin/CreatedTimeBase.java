@@ -15,10 +15,13 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   public static final int MAX_COUNT = 16_384;
 
   /**
-   * The marker of a time in microseconds before which a writer may lack expired or passed-over
+   * The marker of a time in microseconds before which a writer may lack skipped or passed-over
    * records.
    */
   public static final int COMPLETE_SINCE_MARKER_NUMBER = 7;
+
+  /** Likewise, for the records that the broker had deleted at the writer's first start. */
+  public static final int DELETED_UNTIL_MARKER_NUMBER = 9;
 
   /** The marker of the backlog in which a new writer needs no compacted deletes. */
   public static final int FIRST_START_MARKER_NUMBER = 1;
@@ -34,7 +37,13 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   public boolean concernsOnlyItsWriter() {
     return hasMarkerNumber(FIRST_START_MARKER_NUMBER)
         || hasMarkerNumber(REJECTION_MARKER_NUMBER)
-        || hasMarkerNumber(COMPLETE_SINCE_MARKER_NUMBER);
+        || datesWriterStart();
+  }
+
+  /** Returns whether this marker bounds the times of some records before its writer's start. */
+  public boolean datesWriterStart() {
+    return hasMarkerNumber(COMPLETE_SINCE_MARKER_NUMBER)
+        || hasMarkerNumber(DELETED_UNTIL_MARKER_NUMBER);
   }
 
   public long decodeMarkerValue() {

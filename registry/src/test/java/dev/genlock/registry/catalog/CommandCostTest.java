@@ -50,7 +50,7 @@ class CommandCostTest extends CatalogFixture {
     var saved = writer.withCheckpoint(request, request.positions(), nowMicros).checkpoint();
     var checkpoint =
         new WriterCheckpoint(
-            new WriterId(1, "stream"), writer, saved, partitions, request.skipped());
+            new WriterId(1, "stream"), writer, saved, partitions, request.skipped(), null);
 
     ProgressEditor editor = new ProgressEditor(progress, Long.MAX_VALUE, nowMicros, false);
     editor.editInputs(1, _ -> true, inputs -> inputs.addCheckpoint(checkpoint));

@@ -148,7 +148,14 @@ class ContinuityTest extends ContinuityFixture {
     applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
     advanceTime(DAY);
     assertThat(load(1, HISTORICAL, null, false).progress()).isTrue();
+    Instant asOf = getNow();
+    assertThat(getStatus().views().getFirst().refusals()).isEmpty();
     repeatEveryMinute(15, () -> push(1));
+    assertThat(getStatus().views().getFirst().refusals())
+        .asString()
+        .contains("repeat it with --as-of");
+
+    load(1, HISTORICAL, asOf, false);
     assertThat(getStatus().views().getFirst().refusals()).isEmpty();
   }
 
@@ -158,9 +165,9 @@ class ContinuityTest extends ContinuityFixture {
     push(1, HISTORICAL);
     advanceTime(DAY);
     assertThat(load(1, HISTORICAL, null, false).warnings())
-        .singleElement()
-        .asString()
-        .contains("lagging");
+        .satisfiesExactly(
+            lag -> assertThat(lag).contains("lagging"),
+            gap -> assertThat(gap).contains("repeat it with --as-of"));
 
     assertThat(load(1, HISTORICAL, getNow(), true).progress()).isTrue();
     repeatEveryMinute(15, () -> push(1));

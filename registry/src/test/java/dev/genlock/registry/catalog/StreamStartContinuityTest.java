@@ -58,7 +58,6 @@ class StreamStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("unstated-start-is-trusted")
   void firstSessionThatStatesNoStartLongAfterTheSnapshotLeavesAGap() {
     applySource("none");
     replace(1, getNow().minus(HOUR));
@@ -69,7 +68,6 @@ class StreamStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("pushes-after-undated-load-are-trusted")
   void firstPushLongAfterAnExportWithoutAsOfLeavesAGap() {
     applySource("none");
     load(1, getNow().minus(HOUR), null, true);
@@ -122,13 +120,16 @@ class StreamStartContinuityTest extends DataVersionFixture {
   @Test
   void rollbackOfASnapshotUndoesItsStatementOfAnAsOfTime() {
     applySource("none");
-    load(1, getNow().minus(DAY), null, false);
+    Instant eventTime = getNow().minus(DAY);
+    load(1, eventTime, null, false);
     push(1);
-    assertThat(listRefusals()).isEmpty();
     replace(1, getNow());
+    assertThat(listRefusals()).isEmpty();
 
     rollBackSource(1, null);
 
+    assertThat(listRefusals()).asString().contains("repeat it with --as-of");
+    load(1, eventTime, getNow(), false);
     assertThat(listRefusals()).isEmpty();
   }
 
@@ -163,7 +164,6 @@ class StreamStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("closed-job-ends-start-gap")
   void unrelatedSessionBeforeALateStartEndsNoGapWhenItIsClosed() {
     applySource("none");
     replace(1, getNow().minus(HOUR));
@@ -192,7 +192,6 @@ class StreamStartContinuityTest extends DataVersionFixture {
 
   /** A Kafka node of release 0.2.0 states no start, and its successor then states position 0. */
   @Test
-  @ExpectedToFail("upgrade-forgets-late-start")
   void upgradeKeepsALateStartUntilTheInitialLoad() {
     host.resetImage(ClusterVersion.INITIAL);
     applySource("required");

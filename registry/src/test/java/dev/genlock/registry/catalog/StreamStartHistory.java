@@ -26,11 +26,13 @@ final class StreamStartHistory extends DataVersionFixture {
   private static final class Writer {
     final DeliveryOracle partition;
     final boolean isKafka;
+    boolean statesStart = true;
     String name;
     long token;
     int startOffset;
     int logStartOffset;
     boolean running;
+    Instant completeSince;
 
     /** The minute at which a session was opened that has no checkpoint yet, or -1. */
     int openMinute = -1;
@@ -39,6 +41,10 @@ final class StreamStartHistory extends DataVersionFixture {
       this.name = name;
       this.isKafka = isKafka;
       partition = new DeliveryOracle(isKafka ? name + "/" + "A".repeat(22) + "/0" : "0");
+    }
+
+    boolean hasKnownStart() {
+      return statesStart || completeSince != null;
     }
 
     boolean hasStarted() {
@@ -52,6 +58,7 @@ final class StreamStartHistory extends DataVersionFixture {
   private final List<Integer> asOfMinutes = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private boolean canRollBack;
+  private boolean hasUnrelatedJob;
   private boolean isLoadBeforeStreams;
 
   /** No writer can end a gap between two loads, or one whose input was evicted. */
@@ -105,6 +112,18 @@ final class StreamStartHistory extends DataVersionFixture {
           evictWriter(writer);
         }
       }
+      case 15, 16 -> {
+        if (writer.running && !writer.statesStart) {
+          logEvent("state the start of " + writer.name);
+          writer.completeSince = times.get(writer.startOffset);
+          readRecords(writer);
+        }
+      }
+      case 17 -> {
+        if (writers.size() > 1) {
+          runUnrelatedJob();
+        }
+      }
       default -> {}
     }
   }
@@ -127,6 +146,7 @@ final class StreamStartHistory extends DataVersionFixture {
       call(new CloseWriter("stats", 1, writer.name, writer.token));
       writer.name += "x";
     }
+    boolean isFirstStream = !hasUnrelatedJob && writers.stream().noneMatch(Writer::hasStarted);
     writer.startOffset =
         random.nextBoolean()
             ? writer.logStartOffset
@@ -136,8 +156,28 @@ final class StreamStartHistory extends DataVersionFixture {
     writer.running = true;
     writer.openMinute = -1;
     writer.partition.firstOffsets.putIfAbsent(1, writer.startOffset);
-    sendCheckpoint(writer, writer.startOffset, times.get(writer.startOffset));
+    // Only the first stream of a generation is judged without a stated start.
+    writer.statesStart = writer.isKafka || !isFirstStream || random.nextBoolean();
+    if (writer.statesStart) {
+      sendCheckpoint(writer, writer.startOffset, times.get(writer.startOffset));
+    } else {
+      logEvent("no stated start");
+    }
+    writer.completeSince = null;
     readRecords(writer);
+  }
+
+  /** The job has no records of the other inputs, so it must end none of their gaps. */
+  private void runUnrelatedJob() {
+    logEvent("unrelated job");
+    String name = "batch" + minute;
+    long token = openSession(name);
+    call(
+        new CheckpointWriter(
+            "stats", 1, name, token, Map.of("file", 0L), null, List.of(), 0, null));
+    call(new CloseWriter("stats", 1, name, random.nextBoolean() ? token : 0));
+    mayNeedSnapshot |= writers.stream().noneMatch(writer -> writer.running);
+    hasUnrelatedJob = true;
   }
 
   private void failBeforeFirstCheckpoint(Writer writer) {
@@ -155,7 +195,9 @@ final class StreamStartHistory extends DataVersionFixture {
     logEvent("evict " + writer.name);
     call(new CloseWriter("stats", 1, writer.name, writer.token));
     writer.running = false;
-    mayNeedSnapshot |= !writer.isKafka && (hasSkipped(writer) || countMissingRecords(writer) > 0);
+    mayNeedSnapshot |=
+        !writer.isKafka
+            && (!writer.hasKnownStart() || hasSkipped(writer) || countMissingRecords(writer) > 0);
     for (int index = 0; index < MAX_WRITER_COUNT; index++) {
       call(new CloseWriter("stats", 1, "job" + index, openSession("job" + index)));
     }
@@ -189,9 +231,12 @@ final class StreamStartHistory extends DataVersionFixture {
             List.of(),
             0,
             null,
-            List.of(new CreatedTimeBase(partition, writer.startOffset, -marker)),
+            writer.statesStart
+                ? List.of(new CreatedTimeBase(partition, writer.startOffset, -marker))
+                : null,
             null,
-            Map.of(partition, (long) writer.startOffset)));
+            writer.statesStart ? Map.of(partition, (long) writer.startOffset) : null,
+            writer.completeSince));
   }
 
   private void checkGate() {
@@ -206,7 +251,10 @@ final class StreamStartHistory extends DataVersionFixture {
         && writers.stream()
             .allMatch(
                 writer ->
-                    writer.running && countMissingRecords(writer) == 0 && !hasSkipped(writer))) {
+                    writer.running
+                        && writer.hasKnownStart()
+                        && countMissingRecords(writer) == 0
+                        && !hasSkipped(writer))) {
       assertThat(refusals).as("minute %d after %s", minute, events).isEmpty();
     }
   }

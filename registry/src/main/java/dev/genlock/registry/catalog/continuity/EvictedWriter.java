@@ -45,6 +45,7 @@ public record EvictedWriter(long nameHash, long provenMicros, long minPosition) 
         provenMicros,
         positions,
         List.of(),
-        null);
+        null,
+        false);
   }
 }

@@ -74,6 +74,27 @@ public final class InputEditor {
       }
     }
     inputs.values().removeIf(input -> input.ended() && input.isPlaceholder());
+    if (forced) {
+      markReplacedInputs(name);
+    }
+  }
+
+  /** A close with token 0 states that the late inputs which began since continue the writer's. */
+  private void markReplacedInputs(String name) {
+    long lastSinceMicros =
+        inputs.values().stream()
+            .filter(input -> input.hasLateStart(LateStart.Kind.STATED))
+            .mapToLong(InputState::sinceMicros)
+            .max()
+            .orElse(NONE);
+    for (InputState input : toInputs()) {
+      WriterId first = input.firstWriter();
+      if (input.ended()
+          && input.sinceMicros() < lastSinceMicros
+          && (input.hasWriterNamed(name) || (first != null && first.name().equals(name)))) {
+        putInput(input.markReplaced());
+      }
+    }
   }
 
   /** Assigns the inputs of a retired feeder to the same writer names on this generation. */
@@ -191,8 +212,13 @@ public final class InputEditor {
               ? createInput(id, checkpoint, sinceMicros, knownTopics.contains(id.findTopic()))
               : recordSilence(known, checkpoint);
       input = advanceInput(input, checkpoint);
+      String partition = id.partition();
       input =
-          input.withLateStart(checkpoint.updateLateStart(input, known == null, statedStartMicros));
+          input.withLateStart(
+              known == null && partition != null && input.firstWriter() != null
+                  ? checkpoint.createLateStart(
+                      partition, before.streamMicros() == NONE, statedStartMicros)
+                  : checkpoint.updateLateStart(input, statedStartMicros));
       putInput(input);
       if (input.sinceMicros() <= input.provenMicros()) {
         intervals.add(new Interval(input.sinceMicros(), input.provenMicros()));
@@ -342,7 +368,8 @@ public final class InputEditor {
             ? null
             : DeliveredPositions.startAt(isTopicKnown ? 0 : checkpoint.getFirstPosition(partition)),
         List.of(),
-        null);
+        null,
+        false);
   }
 
   /**

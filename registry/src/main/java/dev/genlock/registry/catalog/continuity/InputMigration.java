@@ -2,6 +2,8 @@ package dev.genlock.registry.catalog.continuity;
 
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.registry.catalog.continuity.DeliveredPositions.MissingRange;
@@ -19,16 +21,21 @@ import java.util.stream.LongStream;
 /** Derives a generation's inputs from the last checkpoints that were saved below version 3. */
 public final class InputMigration {
   private final SourceProgress progress;
+  private final long startMicros;
   private final Map<InputId, InputState> inputs = new LinkedHashMap<>();
 
-  private InputMigration(SourceProgress progress) {
+  private InputMigration(SourceProgress progress, long startMicros) {
     this.progress = progress;
+    this.startMicros = startMicros;
   }
 
   /** {@code written} holds {@code progress} and that of its feeders, by generation number. */
   public static Deliveries createDeliveries(
-      SourceProgress progress, SortedMap<Integer, SourceProgress> written) {
-    InputMigration migration = new InputMigration(progress);
+      SourceGeneration source,
+      SourceProgress progress,
+      SortedMap<Integer, SourceProgress> written) {
+    long startMicros = estimateStartMicros(source, progress);
+    InputMigration migration = new InputMigration(progress, startMicros);
     written.forEach(
         (number, generation) ->
             generation.writers().values().forEach(writer -> migration.addWriter(number, writer)));
@@ -46,9 +53,34 @@ public final class InputMigration {
         estimateOldestLoadMicros(progress),
         estimateOldestLoadMicros(progress),
         progress.lastAsOf() != null,
-        NONE,
-        List.of(new Interval(0, Math.max(0, estimateCoveredMicros(progress)))),
+        startMicros == 0
+                || migration.inputs.values().stream().anyMatch(input -> input.positions() != null)
+            ? NONE
+            : startMicros,
+        List.of(new Interval(startMicros, Math.max(startMicros, estimateCoveredMicros(progress)))),
         List.of());
+  }
+
+  /**
+   * Returns the time from which the streams count as complete. Earlier versions did not record
+   * their starts, so that is the first progress, or the date of an earlier load that they were
+   * accepted to continue.
+   */
+  private static long estimateStartMicros(SourceGeneration source, SourceProgress progress) {
+    boolean servesInitialLoad =
+        source.getServedVersion().number() == 0 && progress.snapshotMicros() != NONE;
+    if (progress.streamMicros() == NONE || progress.covered().isEmpty() || servesInitialLoad) {
+      return 0;
+    }
+    return Math.max(
+        0,
+        LongStream.concat(
+                LongStream.of(
+                    progress.covered().getFirst().startMicros(), progress.snapshotMicros()),
+                source.dataVersions().stream().mapToLong(DataVersion::asOfMicros))
+            .filter(micros -> micros != NONE)
+            .min()
+            .orElseThrow());
   }
 
   /** Earlier versions have judged the starts of their streams, and a load covers up to its date. */
@@ -99,9 +131,27 @@ public final class InputMigration {
           inputs.getOrDefault(
               id,
               new InputState(
-                  id, List.of(), true, writerId, sinceMicros, NONE, NONE, null, List.of(), null));
+                  id,
+                  List.of(),
+                  true,
+                  writerId,
+                  sinceMicros,
+                  NONE,
+                  NONE,
+                  null,
+                  List.of(),
+                  null,
+                  false));
       if (id.partition() != null) {
-        input = input.withPositions(mergePositions(input, writerId, writer, id.partition()));
+        DeliveredPositions positions = mergePositions(input, writerId, writer, id.partition());
+        long position = positions.nextPosition();
+        input =
+            input
+                .withPositions(positions)
+                .withLateStart(
+                    startMicros == 0 || position <= 0
+                        ? null
+                        : new LateStart(position, startMicros, LateStart.Kind.UNSTATED));
       }
       List<WriterId> writers = new ArrayList<>(input.writers());
       writers.add(writerId);
@@ -116,7 +166,9 @@ public final class InputMigration {
     long position = Objects.requireNonNull(writer.getPositions().get(partition));
     DeliveredPositions positions = input.positions();
     if (positions == null) {
-      long start = Math.min(position, writer.getStartPositions().getOrDefault(partition, 0L));
+      // A range from position 0 would prove a replay, but 0 also stands for an unknown start.
+      long statedStart = writer.getStartPositions().getOrDefault(partition, 0L);
+      long start = Math.min(position, Math.max(1, statedStart));
       return DeliveredPositions.startAt(position)
           .addWriterRange(new WriterRange(writerId, start, position), false, input.writers());
     }

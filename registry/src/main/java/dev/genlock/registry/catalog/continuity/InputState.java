@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointMicros the time of the last checkpoint, or {@code NONE} for a placeholder
  * @param positions null for an input without positions
  * @param silences the lags that ended without positions
- * @param lateStart null unless {@code firstWriter} has stated a start above position 0
+ * @param lateStart null if the input was read from position 0, or has no positions
+ * @param replaced whether it was closed with token 0 after another input had started late
  */
 public record InputState(
     InputId id,
@@ -28,7 +29,8 @@ public record InputState(
     long checkpointMicros,
     @Nullable DeliveredPositions positions,
     List<Silence> silences,
-    @Nullable LateStart lateStart) {
+    @Nullable LateStart lateStart,
+    boolean replaced) {
   private static final int MAX_SILENCE_COUNT = 8;
 
   /** Stands for the unknown inputs of a session that was closed before its first checkpoint. */
@@ -43,11 +45,16 @@ public record InputState(
         SourceProgress.NONE,
         null,
         List.of(),
-        null);
+        null,
+        false);
   }
 
   boolean isPlaceholder() {
     return checkpointMicros == SourceProgress.NONE;
+  }
+
+  boolean hasLateStart(LateStart.Kind kind) {
+    return lateStart != null && lateStart.kind() == kind;
   }
 
   /** Returns the time from which no record is known to precede the input's start. */
@@ -73,7 +80,8 @@ public record InputState(
             checkpointMicros,
             positions,
             silences,
-            lateStart);
+            lateStart,
+            replaced);
   }
 
   InputState withLateStart(@Nullable LateStart newLateStart) {
@@ -87,7 +95,8 @@ public record InputState(
         checkpointMicros,
         positions,
         silences,
-        newLateStart);
+        newLateStart,
+        replaced);
   }
 
   InputState withWriters(List<WriterId> newWriters, boolean newEnded) {
@@ -101,7 +110,23 @@ public record InputState(
         checkpointMicros,
         positions,
         silences,
-        lateStart);
+        lateStart,
+        replaced && newEnded);
+  }
+
+  InputState markReplaced() {
+    return new InputState(
+        id,
+        writers,
+        ended,
+        firstWriter,
+        sinceMicros,
+        provenMicros,
+        checkpointMicros,
+        positions,
+        silences,
+        lateStart,
+        true);
   }
 
   InputState withCheckpoint(WriterState.Checkpoint checkpoint) {
@@ -115,7 +140,8 @@ public record InputState(
         Math.max(checkpointMicros, checkpoint.timeMicros()),
         positions,
         silences,
-        lateStart);
+        lateStart,
+        replaced);
   }
 
   /** Positions show exactly which records are missing, so they replace the silences. */
@@ -130,7 +156,8 @@ public record InputState(
         checkpointMicros,
         newPositions,
         List.of(),
-        lateStart);
+        lateStart,
+        replaced);
   }
 
   InputState withSilenceUntil(long endMicros, SourceProgress progress) {
@@ -152,7 +179,8 @@ public record InputState(
         checkpointMicros,
         positions,
         List.copyOf(all),
-        lateStart);
+        lateStart,
+        replaced);
   }
 
   boolean hasWriterNamed(String name) {

@@ -354,10 +354,14 @@ public final class ProgressEditor {
     return current || completesStream;
   }
 
-  /** Only an initial load has every earlier update. Any other merge load covers just its date. */
+  /**
+   * Only an initial load has every earlier update, and so has its repetition with an as-of time.
+   * Any other merge load covers just its date.
+   */
   private void recordLoadDate(SealLoad load, long dateMicros) {
     boolean isFirstLoad = toProgress().getLoadMicros() == NONE;
     boolean statesAsOf = load.asOf() != null;
+    isFirstLoad |= statesAsOf && repeatsUndatedMergeLoad(load);
     deliveries = Objects.requireNonNull(deliveries).withLoad(dateMicros, load.full());
     if (statesAsOf && (load.full() || isFirstLoad)) {
       deliveries = deliveries.withStatesAsOf(true);
@@ -366,6 +370,15 @@ public final class ProgressEditor {
       boolean isInitial = !complete || (isFirstLoad && (statesAsOf || streamMicros == NONE));
       coverWithoutInputs(List.of(new Interval(isInitial ? 0 : dateMicros, dateMicros)));
     }
+  }
+
+  private boolean repeatsUndatedMergeLoad(SealLoad load) {
+    SourceProgress progress = toProgress();
+    Instant eventTime = load.newestEventTime();
+    return !Objects.requireNonNull(deliveries).statesAsOf()
+        && !progress.hasReplaceLoad()
+        && eventTime != null
+        && Timestamps.toMicros(eventTime) == progress.getLoadMicros();
   }
 
   /** Like {@link #addLoad}, for a load whose proofs {@link #restoreProofs} can take back. */

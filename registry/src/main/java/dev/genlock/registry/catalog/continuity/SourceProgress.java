@@ -181,10 +181,14 @@ public record SourceProgress(
 
   /** Returns the date of the replace load, or else of the oldest merge load, or {@link #NONE}. */
   long getLoadMicros() {
-    // The snapshots of release 0.1.0 have 0 for no replace load.
-    return replacedMicros != NONE && replacedMicros != 0
+    return hasReplaceLoad()
         ? replacedMicros
         : Objects.requireNonNull(deliveries).oldestMergeMicros();
+  }
+
+  boolean hasReplaceLoad() {
+    // The snapshots of release 0.1.0 have 0 for no replace load.
+    return replacedMicros != NONE && replacedMicros != 0;
   }
 
   /**

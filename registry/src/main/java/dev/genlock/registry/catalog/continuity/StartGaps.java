@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.continuity;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.protocol.control.NodeStatus.Interval;
+import dev.genlock.registry.catalog.continuity.LateStart.Kind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,14 +35,13 @@ final class StartGaps {
     List<Gap> gaps = listGaps(deliveries.inputs(), progress.getLoadMicros());
 
     long startMicros = deliveries.unpositionedStartMicros();
-    // No position shows that earlier updates exist, so only a stated as-of time implies them.
-    if (deliveries.statesAsOf() && startMicros != NONE) {
+    if (startMicros != NONE) {
       Interval period =
           findUncoveredPeriod(progress.getLoadMicros(), startMicros, deliveries.inputs());
-      if (period != null
-          && period.endMicros() - period.startMicros() > ProgressEditor.MIN_LOAD_TOLERANCE_MICROS) {
+      if (period != null && isGapWithoutStatedStart(period)) {
         String reason =
-            "the first writes had no positions, and followed the load's as-of time by more than max_lag";
+            "the first writes had no positions, and followed the load's as-of time by more than max_lag"
+                + describeUndatedLoad();
         gaps.add(new Gap(period.startMicros(), period.endMicros(), reason));
       }
     }
@@ -61,17 +61,23 @@ final class StartGaps {
   }
 
   /**
-   * Returns the periods that {@code evicted} covers for all inputs. They end no gap of an input
-   * that began no later.
+   * Returns the periods that {@code evicted} covers for all inputs. They end only the gaps of
+   * inputs that have replaced them.
    */
   List<Interval> listIntervalsForEviction(List<InputState> evicted) {
     long sinceMicros = evicted.stream().mapToLong(InputState::sinceMicros).min().orElse(NONE);
+    boolean isReplaced = evicted.stream().allMatch(InputState::replaced);
     Set<InputId> evictedIds = evicted.stream().map(InputState::id).collect(Collectors.toSet());
-    List<InputState> earlierInputs =
+    List<InputState> unrelatedInputs =
         progress.listInputs().stream()
-            .filter(input -> input.sinceMicros() <= sinceMicros && !evictedIds.contains(input.id()))
+            .filter(input -> !isReplaced || input.sinceMicros() <= sinceMicros)
+            .filter(input -> !evictedIds.contains(input.id()))
             .toList();
-    long minMicros = listGapsForEviction(earlierInputs).isEmpty() ? NONE : sinceMicros;
+    long minMicros =
+        listGapsForEviction(unrelatedInputs).stream()
+            .mapToLong(gap -> gap.endMicros() + maxLagMicros)
+            .max()
+            .orElse(NONE);
     return evicted.stream()
         .map(InputState::toDeliveredInterval)
         .filter(interval -> interval.endMicros() >= minMicros)
@@ -84,7 +90,10 @@ final class StartGaps {
   private List<Gap> listGaps(List<InputState> inputs, long loadMicros) {
     Map<WriterId, InputState> latestInputs = new LinkedHashMap<>();
     for (InputState input : inputs) {
-      if (loadMicros != NONE && input.lateStart() != null && input.getStartMicros() > loadMicros) {
+      if (loadMicros != NONE
+          && input.lateStart() != null
+          && !input.hasLateStart(Kind.CONTINUED)
+          && input.getStartMicros() > loadMicros) {
         latestInputs.merge(
             Objects.requireNonNull(input.firstWriter()),
             input,
@@ -94,33 +103,61 @@ final class StartGaps {
     List<Gap> gaps = new ArrayList<>();
     latestInputs.forEach(
         (writer, input) -> {
+          boolean isStated = input.hasLateStart(Kind.STATED);
           List<InputState> predecessors =
-              progress.listInputs().stream()
-                  .filter(other -> isPredecessor(other, writer, input.sinceMicros()))
-                  .toList();
+              !isStated
+                  ? List.of()
+                  : progress.listInputs().stream()
+                      .filter(other -> isPredecessor(other, writer, input.sinceMicros()))
+                      .toList();
           Interval period = findUncoveredPeriod(loadMicros, input.getStartMicros(), predecessors);
-          if (period != null) {
-            String reason =
-                ("%s was first read at position %d, and its earlier records may be newer than the loaded rows;"
-                        + " a writer that starts earlier ends the gap, as does closing a session that this input replaces")
-                    .formatted(
-                        input.id().formatName(),
-                        Objects.requireNonNull(input.lateStart()).position());
-            gaps.add(new Gap(period.startMicros(), period.endMicros(), reason));
+          if (period != null && (isStated || isGapWithoutStatedStart(period))) {
+            gaps.add(new Gap(period.startMicros(), period.endMicros(), describeLateStart(input)));
           }
         });
     return gaps;
   }
 
   /**
-   * An input that {@code writer} began at {@code sinceMicros} may continue an earlier one that has
-   * ended, or one that an older generation's writer began. Any other input has records of its own.
+   * Nothing shows that updates precede such a start, so only a load that stands for all earlier
+   * ones implies them: a replace load, or an initial load, which covers the time from 0 on.
+   */
+  private boolean isGapWithoutStatedStart(Interval period) {
+    List<Interval> covered = Objects.requireNonNull(progress.deliveries()).coveredWithoutInputs();
+    return (progress.hasReplaceLoad()
+            || (!covered.isEmpty() && covered.getFirst().startMicros() == 0))
+        && period.endMicros() - period.startMicros() > ProgressEditor.MIN_LOAD_TOLERANCE_MICROS;
+  }
+
+  private String describeLateStart(InputState input) {
+    String format =
+        input.hasLateStart(Kind.STATED)
+            ? "%s was first read at position %d, and its earlier records may be newer than the loaded rows;"
+                + " a writer that starts earlier ends the gap, as does closing a session that this input replaces with token 0"
+            : "%s has no stated start, and may lack records before position %d that are newer than the loaded rows";
+    return format.formatted(
+            input.id().formatName(), Objects.requireNonNull(input.lateStart()).position())
+        + (input.id().findTopic() == null
+            ? "; if it lacks none, checkpoint with complete_since"
+            : "; if none that the broker has deleted is newer, restart its ingest node with --complete-since")
+        + describeUndatedLoad();
+  }
+
+  private String describeUndatedLoad() {
+    return Objects.requireNonNull(progress.deliveries()).statesAsOf()
+        ? ""
+        : "; the load is dated by its newest event, so repeat it with --as-of if its export is later";
+  }
+
+  /**
+   * An input that {@code writer} began at {@code sinceMicros} continues an earlier one that it has
+   * replaced, or one that an older generation's writer began. Any other has records of its own.
    */
   private static boolean isPredecessor(InputState input, WriterId writer, long sinceMicros) {
     WriterId first = input.firstWriter();
     return first != null
         && !first.equals(writer)
-        && ((input.ended() && input.sinceMicros() < sinceMicros)
+        && ((input.replaced() && input.sinceMicros() < sinceMicros)
             || first.generation() < writer.generation());
   }
 

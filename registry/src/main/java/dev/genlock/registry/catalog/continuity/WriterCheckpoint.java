@@ -1,9 +1,12 @@
 package dev.genlock.registry.catalog.continuity;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.registry.catalog.continuity.DeliveredPositions.MissingRange;
+import dev.genlock.registry.catalog.continuity.LateStart.Kind;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,15 +29,17 @@ public record WriterCheckpoint(
     WriterState previous,
     WriterState.Checkpoint saved,
     SortedSet<String> partitions,
-    Map<String, List<SkippedPositions>> skippedByPartition) {
+    Map<String, List<SkippedPositions>> skippedByPartition,
+    @Nullable Instant completeSince) {
 
   public WriterCheckpoint(
       WriterId writerId,
       WriterState previous,
       WriterState.Checkpoint saved,
       SortedSet<String> partitions,
-      List<SkippedPositions> skipped) {
-    this(writerId, previous, saved, partitions, groupByPartition(skipped));
+      List<SkippedPositions> skipped,
+      @Nullable Instant completeSince) {
+    this(writerId, previous, saved, partitions, groupByPartition(skipped), completeSince);
   }
 
   private static Map<String, List<SkippedPositions>> groupByPartition(
@@ -63,54 +68,69 @@ public record WriterCheckpoint(
         && saved.startPositions().values().stream().anyMatch(start -> start > 0);
   }
 
-  /** Returns the writer's upper bound on the times of the records before its start positions. */
+  /** Returns the writer's upper bound on the times of the records before its start. */
   OptionalLong findStatedStartMicros() {
+    if (completeSince != null) {
+      return OptionalLong.of(Math.max(0, Timestamps.toMicros(completeSince)));
+    }
     return Objects.requireNonNullElse(saved.createdTimeBases(), List.<CreatedTimeBase>of()).stream()
-        .filter(base -> base.hasMarkerNumber(CreatedTimeBase.COMPLETE_SINCE_MARKER_NUMBER))
+        .filter(CreatedTimeBase::datesWriterStart)
         .mapToLong(CreatedTimeBase::decodeMarkerValue)
         .max();
   }
 
   /**
-   * Returns the late start of {@code input}, which includes this checkpoint. Its first writer sets
-   * it, and a writer that reads up to it from an earlier position lowers it.
+   * Returns the late start of a partition that this checkpoint is the first to name.
    *
-   * @param statedMicros if empty, a writer's first watermark dates its start
+   * @param statedMicros if empty, the watermark dates the start
    */
-  @Nullable LateStart updateLateStart(
-      InputState input, boolean isNewInput, OptionalLong statedMicros) {
+  @Nullable LateStart createLateStart(
+      String partition, boolean isFirstStream, OptionalLong statedMicros) {
+    Long start = findStartPosition(partition);
+    long position = start != null ? start : getFirstPosition(partition);
+    long micros = Math.min(statedMicros.orElse(saved.provenMicros()), saved.timeMicros());
+    Kind unstatedKind = isFirstStream ? Kind.UNSTATED : Kind.CONTINUED;
+    Kind kind = start != null || statedMicros.isPresent() ? Kind.STATED : unstatedKind;
+    return position <= 0 && completeSince == null ? null : new LateStart(position, micros, kind);
+  }
+
+  /**
+   * Returns the late start of {@code input}, which includes this checkpoint. Its first writer may
+   * state an earlier time, and a writer that reads up to it from an earlier position lowers it.
+   */
+  @Nullable LateStart updateLateStart(InputState input, OptionalLong statedMicros) {
     LateStart known = input.lateStart();
     String partition = input.id().partition();
-    Long start =
-        partition == null || !partitions.contains(partition) ? null : findStartPosition(partition);
-    if (partition == null || start == null) {
+    if (known == null || partition == null) {
       return known;
     }
-    Long previousPosition = previous.getPositions().get(partition);
-    if (writerId.equals(input.firstWriter())
-        && (isNewInput
-            || (known != null
-                && previousPosition != null
-                && isMovingInputStart(input, partition, previousPosition)))) {
-      long micros =
-          known == null
-              ? statedMicros.orElse(saved.provenMicros())
-              : Math.max(known.timeMicros(), statedMicros.orElse(0));
-      return start <= 0 ? null : new LateStart(start, Math.min(micros, saved.timeMicros()));
+    boolean isFirstWriter = writerId.equals(input.firstWriter());
+
+    long earliestMicros = Math.min(known.timeMicros(), statedMicros.orElse(Long.MAX_VALUE));
+    LateStart dated =
+        statedMicros.isPresent() && (isFirstWriter || completeSince != null)
+            ? new LateStart(known.position(), earliestMicros, Kind.STATED)
+            : known;
+    if (!partitions.contains(partition)) {
+      return dated;
     }
-    if (known == null
-        || start > known.position()
+    long start = Objects.requireNonNullElse(findStartPosition(partition), 0L);
+    Long previousPosition = previous.getPositions().get(partition);
+    if (previousPosition != null && isMovingInputStart(input, partition, previousPosition)) {
+      long micros = Math.min(statedMicros.orElse(known.timeMicros()), saved.timeMicros());
+      return start <= 0 ? null : new LateStart(start, micros, Kind.STATED);
+    }
+    if (start > known.position()
         || Objects.requireNonNull(input.positions()).writerRanges().stream()
             .noneMatch(
                 range ->
                     range.writer().equals(writerId)
                         && range.from() <= start
                         && range.to() >= known.position())) {
-      return known;
+      return dated;
     }
-    return start <= 0
-        ? null
-        : new LateStart(start, Math.min(known.timeMicros(), statedMicros.orElse(Long.MAX_VALUE)));
+    Kind kind = statedMicros.isPresent() ? Kind.STATED : known.kind();
+    return start <= 0 ? null : new LateStart(start, earliestMicros, kind);
   }
 
   /** Returns the lowest position of {@code partition} that the checkpoint accounts for. */

@@ -269,6 +269,10 @@ public final class Coordinator {
           leader
               .awaitBarrier()
               .thenCompose(_ -> admitGrowth(reshard, () -> startReshard(reshard, call.options())));
+      case AdminRequest.CheckpointWriter checkpoint when checkpoint.completeSince() != null -> {
+        checkClusterVersion3(checkpoint);
+        yield execute(call, leader.createEmptyEvidence());
+      }
       case AdminRequest.OpenWriter open ->
           endSession(call, open.source(), open.generation(), open.writer());
       case AdminRequest.CloseWriter close when close.token() == 0 ->

@@ -32,7 +32,8 @@ public final class InputManager {
         (id, progress) -> {
           if (progress.deliveries() == null) {
             Deliveries deliveries =
-                InputMigration.createDeliveries(progress, collectWrittenProgress(editor, id));
+                InputMigration.createDeliveries(
+                    editor.getSource(id), progress, collectWrittenProgress(editor, id));
             editor.editProgress(id, converted -> converted.setDeliveries(deliveries));
             // Earlier versions recorded no write that was not progress.
             editor.editProgress(id, converted -> converted.recordDirectWrite(editor.nowMicros));

@@ -160,7 +160,8 @@ public final class WriterManager {
             writer,
             Objects.requireNonNull(updated.checkpoint()),
             new TreeSet<>(request.positions().keySet()),
-            request.skipped());
+            request.skipped(),
+            request.completeSince());
     List<Gap> knownGaps =
         editor.getContinuity(source.id(), editor.nowMicros).getGapsSince(editor.nowMicros);
     editor.editProgress(
@@ -299,6 +300,7 @@ public final class WriterManager {
   private static void checkFields(
       CatalogEditor editor, WriterState writer, AdminRequest.CheckpointWriter request) {
     SourceManager.checkTime(editor, "watermark", request.watermark());
+    SourceManager.checkTime(editor, "complete_since", request.completeSince());
     Set<String> partitions = new HashSet<>(writer.getPositions().keySet());
     request
         .positions()
@@ -323,6 +325,9 @@ public final class WriterManager {
     if (request.startPositions() != null
         && !partitions.containsAll(request.startPositions().keySet())) {
       throw invalidArgument("start_positions names a partition that has no position");
+    }
+    if (request.completeSince() != null && partitions.isEmpty()) {
+      throw invalidArgument("complete_since needs positions");
     }
     if (bases.size() > CreatedTimeBase.MAX_COUNT) {
       throw limitExceeded(
