@@ -92,7 +92,7 @@ final class GenerationComparator {
 
     private void stopComparison(Pair pair) {
       TableComparison comparison = Objects.requireNonNull(comparisons.remove(pair));
-      comparison.reset();
+      comparison.releaseMemory();
       active.remove(comparison);
       getComparisons(pair.targetId).remove(comparison);
       getComparisons(pair.otherId).remove(comparison);

@@ -32,12 +32,14 @@ final class TableComparison {
   private static final int SCAN_PAGE_ROW_COUNT = 512;
   private static final int MAX_SCAN_PAGE_BYTES = 1 << 20;
   private static final long QUEUED_ROW_OVERHEAD_BYTES = 96;
+  private static final long MAX_FILTER_BYTES = 16 << 20;
 
   /** The memory and buffers that the comparisons of one node share. */
   static final class Resources {
     private final long maxQueuedBytes;
     private final StoredRow.Finder finder = new StoredRow.Finder();
     private final RowBlockWriter page = new RowBlockWriter();
+    private final KeyFilter.Budget filterBudget = new KeyFilter.Budget(MAX_FILTER_BYTES);
     private long queuedBytes;
 
     Resources(long maxQueuedBytes) {
@@ -63,7 +65,7 @@ final class TableComparison {
   private final ShardState state;
   private final Resources resources;
   private final ArrayDeque<LackedRow> queue = new ArrayDeque<>();
-  private final KeyFilter historyKeys = new KeyFilter();
+  private final KeyFilter historyKeys;
   private boolean scanCollectsHistory = true;
   private boolean hasUndecidedHistory;
   private boolean hasUncollectedKeys;
@@ -89,6 +91,7 @@ final class TableComparison {
     this.resources = resources;
     this.target = target;
     this.other = other;
+    historyKeys = new KeyFilter(resources.filterBudget);
   }
 
   /** Takes the parameters of a later request. */
@@ -129,6 +132,12 @@ final class TableComparison {
     oldestMissedMicros = Long.MAX_VALUE;
     overflowMicros = NONE;
     restartScan();
+  }
+
+  /** Ends the comparison. */
+  void releaseMemory() {
+    reset();
+    historyKeys.releaseMemory();
   }
 
   /** Compares a key that was written to either table. */

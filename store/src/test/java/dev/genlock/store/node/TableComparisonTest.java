@@ -373,6 +373,21 @@ class TableComparisonTest {
   }
 
   @Test
+  void addedKeysAreMissedBesideManyKeysOfTheInitialLoad() {
+    other = createOther(NONE, 200 * SECOND, NONE);
+    int keyCount = 100_000;
+    for (int key = 0; key < keyCount; key++) {
+      writeRow(OTHER_ID, key, 50);
+    }
+    finishComparison();
+
+    for (int index = 0; index < 50; index++) {
+      writeRow(OTHER_ID, keyCount + index, 100 + index);
+      assertThat(finishComparison().newestMicros()).isEqualTo((100 + index) * SECOND);
+    }
+  }
+
+  @Test
   void addedKeyThatTheRegistryHasRecordedIsMissedAtANewPrimary() {
     other = createOther(NONE, 200 * SECOND, NONE);
     writeRow(OTHER_ID, 1, 100);
