@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No writer proves the delivery of another input's records. */
 class InputContinuityTest extends ContinuityFixture {
@@ -531,10 +530,22 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("replay-keeps-gap-of-evicted-input")
+  void gapOfAForgottenInputNamesOnlyTheSnapshotAsItsRemedy() {
+    for (int index = 0; index <= 256; index++) {
+      String partition = "p" + index;
+      checkpointRange(1, "task", partition, 0, 10, new SkippedPositions(partition, 3, 5));
+    }
+    closeAndEvictWriter("task");
+
+    assertNotMaintained("of writer task); load a later snapshot");
+  }
+
+  @Test
   void evictedSessionThatReplaysItsSkippedPositionsEndsTheirGap() {
     checkpointRange(1, "task", "0", 0, 10, new SkippedPositions("0", 3, 5));
     closeAndEvictWriter("task");
+    checkpointRange(1, "task", "1", 0, 10);
+    assertNotMaintained("positions 3 to 5");
 
     checkpointRange(1, "task", "0", 0, 10);
 

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An upgrade keeps the effect of a snapshot that was loaded after a retention was lengthened. */
 class RetentionUpgradeTest extends DataVersionFixture {
   @Test
-  @ExpectedToFail("upgrade-refuses-reloaded-retention")
   void snapshotBetweenTheRetentionChangeAndTheUpgradePermitsAPromotion() {
     host.resetImage(ClusterVersion.INITIAL);
     String settings = "initial_load: none, max_lag: never";

@@ -2,7 +2,6 @@ package dev.genlock.registry.catalog;
 
 import dev.genlock.protocol.admin.AdminRequest.CloseWriter;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that keeps restarting before its first checkpoint makes the source lag. */
 class SessionRestartContinuityTest extends ContinuityFixture {
@@ -13,10 +12,34 @@ class SessionRestartContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("crash-loop-with-close-never-lags")
   void taskThatClosesBeforeEachRestartLags() {
     restartTaskRepeatedly(true);
     assertNotMaintained("lagging", "task");
+  }
+
+  @Test
+  void firstCheckpointEndsTheLagOfTheRestarts() {
+    restartTaskRepeatedly(true);
+    checkpoint("task", openWriter(1, "task"), 10L);
+    assertCanRollBack();
+  }
+
+  @Test
+  void tokenZeroEndsTheLagOfTheRestarts() {
+    restartTaskRepeatedly(true);
+    call(new CloseWriter("stats", 1, "task", openWriter(1, "task")));
+    call(new CloseWriter("stats", 1, "task", 0));
+    openWriter(1, "task");
+    assertCanRollBack();
+  }
+
+  @Test
+  void nameThatIsReusedAfterMaxLagIsNoRestart() {
+    deploy("10m", "2h");
+    call(new CloseWriter("stats", 1, "task", openWriter(1, "task")));
+    repeatEveryMinute(11, () -> push(1));
+    openWriter(1, "task");
+    assertCanRollBack();
   }
 
   private void restartTaskRepeatedly(boolean closesSession) {

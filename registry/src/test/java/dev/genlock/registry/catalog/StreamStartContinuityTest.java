@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the period between a load and the start of the first stream. */
 class StreamStartContinuityTest extends DataVersionFixture {
@@ -27,7 +26,6 @@ class StreamStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("replay-keeps-gap-between-loads")
   void streamThatReplaysThePeriodBetweenTwoLoadsEndsItsGap() {
     applySource("none");
     Instant firstAsOf = getNow();
@@ -40,6 +38,20 @@ class StreamStartContinuityTest extends DataVersionFixture {
     rollBackSource(1, null);
 
     assertThat(listRefusals()).isEmpty();
+  }
+
+  @Test
+  void streamDoesNotEndTheGapBetweenTwoMergeLoads() {
+    applySource("none");
+    Instant firstAsOf = getNow();
+    load(1, firstAsOf, null, false);
+    advanceTime(HOUR);
+    load(1, getNow(), null, false);
+
+    sendCheckpoint(0, firstAsOf, Map.of("0", 0L));
+    sendCheckpoint(60, getNow(), Map.of("0", 0L));
+
+    assertThat(listRefusals()).asString().contains("gap");
   }
 
   @Test
@@ -115,6 +127,27 @@ class StreamStartContinuityTest extends DataVersionFixture {
     rollBackSource(1, null);
 
     assertThat(listRefusals()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "none, false, true",
+    "none, true, true",
+    "required, true, true",
+    "none, false, false"
+  })
+  void currentMergeLoadDoesNotHideTheStartGapOfAnOlderExport(
+      String initialLoad, boolean startsFirst, boolean isExportFull) {
+    applySource(initialLoad);
+    if (startsFirst) {
+      startStream(true);
+    }
+    load(1, getNow(), startsFirst ? getNow() : null, false);
+
+    load(1, getNow().minus(HOUR), getNow().minus(HOUR), isExportFull);
+    startStream(true);
+
+    assertThat(listRefusals()).asString().contains("first read at position 50");
   }
 
   @Test

@@ -61,10 +61,13 @@ final class StreamStartHistory extends DataVersionFixture {
   private boolean hasUnrelatedJob;
   private boolean isLoadBeforeStreams;
 
-  /** No writer can end a gap between two loads, or one whose input was evicted. */
+  /** No later stream can end a gap between two loads, or the late start of an evicted input. */
   private boolean mayNeedSnapshot;
 
   private int minute;
+
+  /** That of the first stream, which ends the gaps between the loads after it. */
+  private int firstWatermarkMinute = MINUTE_COUNT;
 
   StreamStartHistory(long seed) {
     random = new SplittableRandom(seed);
@@ -102,7 +105,7 @@ final class StreamStartHistory extends DataVersionFixture {
           logEvent("roll back the load");
           rollBackSource(1, null);
           asOfMinutes.removeLast();
-          mayNeedSnapshot |= isLoadBeforeStreams;
+          mayNeedSnapshot |= isLoadBeforeStreams && firstWatermarkMinute > asOfMinutes.getLast();
           canRollBack = false;
         }
       }
@@ -158,6 +161,9 @@ final class StreamStartHistory extends DataVersionFixture {
     writer.partition.firstOffsets.putIfAbsent(1, writer.startOffset);
     // Only the first stream of a generation is judged without a stated start.
     writer.statesStart = writer.isKafka || !isFirstStream || random.nextBoolean();
+    if (isFirstStream) {
+      firstWatermarkMinute = writer.statesStart ? writer.startOffset : minute;
+    }
     if (writer.statesStart) {
       sendCheckpoint(writer, writer.startOffset, times.get(writer.startOffset));
     } else {
@@ -195,9 +201,8 @@ final class StreamStartHistory extends DataVersionFixture {
     logEvent("evict " + writer.name);
     call(new CloseWriter("stats", 1, writer.name, writer.token));
     writer.running = false;
-    mayNeedSnapshot |=
-        !writer.isKafka
-            && (!writer.hasKnownStart() || hasSkipped(writer) || countMissingRecords(writer) > 0);
+    mayNeedSnapshot |= !writer.isKafka && writer.partition.firstOffsets.get(1) > 0;
+    mayNeedSnapshot |= !writer.statesStart;
     for (int index = 0; index < MAX_WRITER_COUNT; index++) {
       call(new CloseWriter("stats", 1, "job" + index, openSession("job" + index)));
     }

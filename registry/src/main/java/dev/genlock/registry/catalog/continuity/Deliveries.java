@@ -13,6 +13,7 @@ import java.util.List;
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  * @param oldestLoadMicros the earliest as-of time, or else newest event time, of any load
  * @param oldestMergeMicros likewise, of the merge loads, which no data rollback undoes
+ * @param initialMergeMicros the date of the merge load that has every earlier update
  * @param statesAsOf whether the first load or a replace load has stated its as-of time
  * @param unpositionedStartMicros the first progress of the first stream, if that has no positions
  * @param coveredWithoutInputs the periods whose updates came from pushes, merge loads or evicted
@@ -27,6 +28,7 @@ public record Deliveries(
     long retentionChangeMicros,
     long oldestLoadMicros,
     long oldestMergeMicros,
+    long initialMergeMicros,
     boolean statesAsOf,
     long unpositionedStartMicros,
     List<Interval> coveredWithoutInputs,
@@ -37,6 +39,7 @@ public record Deliveries(
           NONE,
           NONE,
           ComparisonState.EMPTY,
+          NONE,
           NONE,
           NONE,
           NONE,
@@ -54,6 +57,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -69,6 +73,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -84,6 +89,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -99,6 +105,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -114,6 +121,7 @@ public record Deliveries(
         timeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -129,6 +137,7 @@ public record Deliveries(
         retentionChangeMicros,
         findEarlierMicros(oldestLoadMicros, dataMicros),
         isFull ? oldestMergeMicros : findEarlierMicros(oldestMergeMicros, dataMicros),
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -141,6 +150,22 @@ public record Deliveries(
         : Math.min(firstMicros, secondMicros);
   }
 
+  Deliveries withInitialMerge(long dateMicros) {
+    return new Deliveries(
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros,
+        oldestLoadMicros,
+        oldestMergeMicros,
+        dateMicros,
+        statesAsOf,
+        unpositionedStartMicros,
+        coveredWithoutInputs,
+        evictedWriters);
+  }
+
   Deliveries withStatesAsOf(boolean newStatesAsOf) {
     return new Deliveries(
         inputs,
@@ -150,6 +175,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         newStatesAsOf,
         unpositionedStartMicros,
         coveredWithoutInputs,
@@ -174,6 +200,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         timeMicros,
         coveredWithoutInputs,
@@ -189,6 +216,7 @@ public record Deliveries(
         retentionChangeMicros,
         oldestLoadMicros,
         oldestMergeMicros,
+        initialMergeMicros,
         statesAsOf,
         unpositionedStartMicros,
         intervals,

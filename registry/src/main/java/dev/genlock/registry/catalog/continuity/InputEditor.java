@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 /** Owns the rules by which writer sessions change the inputs of one source generation. */
 public final class InputEditor {
   private static final int MAX_EVICTED_WRITER_COUNT = 4096;
+  private static final int MAX_REPLAYABLE_INPUT_COUNT = 256;
 
   private final ProgressEditor progress;
   private final SourceProgress before;
@@ -112,33 +113,51 @@ public final class InputEditor {
 
   /**
    * Forgets the ended inputs that no writer but {@code evicted} reads, and keeps their gaps. Any
-   * writer may continue a Kafka partition, so the {@code maxPartitionCount} last read ones stay.
+   * writer may continue a Kafka partition, so the {@code maxPartitionCount} last read ones stay. So
+   * do the last inputs of writers that can end a gap by a replay.
    */
   public void evictWriter(WriterId evicted, int maxPartitionCount) {
     int keptPartitionCount = 0;
     List<InputState> removed = new ArrayList<>();
+    Map<String, List<InputState>> ownInputsByName = new LinkedHashMap<>();
     for (InputState input :
         inputs.values().stream()
             .sorted(Comparator.comparingLong(InputState::checkpointMicros).reversed())
             .toList()) {
       List<WriterId> others = listOtherWriters(input, evicted);
+      String name = input.id().writer();
       if (!others.isEmpty()) {
         putInput(input.withWriters(others, input.ended()));
       } else if (input.ended()) {
-        if (input.id().findTopic() != null && keptPartitionCount++ < maxPartitionCount) {
-          putInput(input.withWriters(others, true));
-        } else {
-          removeInput(input);
+        putInput(input.withWriters(others, true));
+        if (name != null) {
+          ownInputsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(input);
+        } else if (keptPartitionCount++ >= maxPartitionCount) {
           removed.add(input);
         }
       }
     }
+    int keptInputCount = 0;
+    for (Map.Entry<String, List<InputState>> entry : ownInputsByName.entrySet()) {
+      List<InputState> ownInputs = entry.getValue();
+      if (keptInputCount + ownInputs.size() <= MAX_REPLAYABLE_INPUT_COUNT
+          && ownInputs.stream().anyMatch(InputEditor::hasMissingPositions)) {
+        keptInputCount += ownInputs.size();
+      } else {
+        removed.addAll(ownInputs);
+        addEvictedWriter(entry.getKey(), ownInputs);
+      }
+    }
+    removed.forEach(this::removeInput);
     inputs.replaceAll((_, input) -> input.detachFirstWriter(evicted));
     StartGaps startGaps = new StartGaps(before, progress.getMaxLagMicros());
-    startGaps.listGapsForEviction(removed).forEach(progress::addGap);
+    startGaps.listGapsForEviction(removed).forEach(this::addGapWithoutInput);
     progress.coverWithoutInputs(startGaps.listIntervalsForEviction(removed));
-    addEvictedWriter(
-        evicted.name(), removed.stream().filter(input -> input.id().writer() != null).toList());
+  }
+
+  private static boolean hasMissingPositions(InputState input) {
+    DeliveredPositions positions = input.positions();
+    return positions != null && !positions.missingRanges().isEmpty();
   }
 
   private void addEvictedWriter(String name, List<InputState> ownInputs) {
@@ -389,6 +408,12 @@ public final class InputEditor {
     } else if (checkpoint.partitions().isEmpty()
         || (checkpoint.hasLateStart() && before.getLoadMicros() == NONE)) {
       sinceMicros = provenMicros;
+    } else if (Objects.requireNonNull(before.deliveries()).oldestMergeMicros() == NONE) {
+      // A data rollback may undo the last snapshots. The stream then continues an earlier one.
+      return Math.clamp(
+          provenMicros,
+          before.covered().getFirst().startMicros(),
+          before.covered().getLast().startMicros());
     } else {
       sinceMicros = NONE;
     }
@@ -414,7 +439,12 @@ public final class InputEditor {
   }
 
   private void removeInput(InputState input) {
-    input.listGaps(before, progress.getMaxLagMicros()).forEach(progress::addGap);
+    input.listGaps(before, progress.getMaxLagMicros()).forEach(this::addGapWithoutInput);
     inputs.remove(input.id());
+  }
+
+  /** Omits the remedies, which follow the cause and need the input. */
+  private void addGapWithoutInput(Gap gap) {
+    progress.addGap(new Gap(gap.startMicros(), gap.endMicros(), gap.reason().split("; ", 2)[0]));
   }
 }

@@ -52,6 +52,7 @@ public final class InputMigration {
         NONE,
         estimateOldestLoadMicros(progress),
         estimateOldestLoadMicros(progress),
+        estimateOldestLoadMicros(progress),
         progress.lastAsOf() != null,
         startMicros == 0
                 || migration.inputs.values().stream().anyMatch(input -> input.positions() != null)

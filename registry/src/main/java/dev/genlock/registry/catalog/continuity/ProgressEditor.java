@@ -354,31 +354,36 @@ public final class ProgressEditor {
     return current || completesStream;
   }
 
-  /**
-   * Only an initial load has every earlier update, and so has its repetition with an as-of time.
-   * Any other merge load covers just its date.
-   */
+  /** Only an initial load has every earlier update. Any other merge load covers just its date. */
   private void recordLoadDate(SealLoad load, long dateMicros) {
-    boolean isFirstLoad = toProgress().getLoadMicros() == NONE;
     boolean statesAsOf = load.asOf() != null;
-    isFirstLoad |= statesAsOf && repeatsUndatedMergeLoad(load);
+    boolean isFirstLoad =
+        toProgress().getLoadMicros() == NONE
+            || (statesAsOf && redatesInitialLoad(load, dateMicros));
     deliveries = Objects.requireNonNull(deliveries).withLoad(dateMicros, load.full());
     if (statesAsOf && (load.full() || isFirstLoad)) {
       deliveries = deliveries.withStatesAsOf(true);
     }
     if (!load.full() && dateMicros > 0) {
-      boolean isInitial = !complete || (isFirstLoad && (statesAsOf || streamMicros == NONE));
-      coverWithoutInputs(List.of(new Interval(isInitial ? 0 : dateMicros, dateMicros)));
+      if (!complete || (isFirstLoad && (statesAsOf || streamMicros == NONE))) {
+        deliveries = deliveries.withInitialMerge(dateMicros);
+      }
+      coverWithoutInputs(List.of(new Interval(dateMicros, dateMicros)));
     }
   }
 
-  private boolean repeatsUndatedMergeLoad(SealLoad load) {
+  /**
+   * Returns whether {@code load} stands in for an initial load without an as-of time: it repeats
+   * that load, or is an older export that precedes every stream.
+   */
+  private boolean redatesInitialLoad(SealLoad load, long asOfMicros) {
     SourceProgress progress = toProgress();
     Instant eventTime = load.newestEventTime();
+    long exportMicros = progress.getExportMicros();
     return !Objects.requireNonNull(deliveries).statesAsOf()
         && !progress.hasReplaceLoad()
-        && eventTime != null
-        && Timestamps.toMicros(eventTime) == progress.getLoadMicros();
+        && ((eventTime != null && Timestamps.toMicros(eventTime) == exportMicros)
+            || (streamMicros == NONE && asOfMicros < exportMicros));
   }
 
   /** Like {@link #addLoad}, for a load whose proofs {@link #restoreProofs} can take back. */

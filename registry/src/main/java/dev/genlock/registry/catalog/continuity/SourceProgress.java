@@ -186,6 +186,15 @@ public record SourceProgress(
         : Objects.requireNonNull(deliveries).oldestMergeMicros();
   }
 
+  /**
+   * Like {@link #getLoadMicros}, but ignores the merge loads that are older than the initial one.
+   */
+  long getExportMicros() {
+    return hasReplaceLoad()
+        ? replacedMicros
+        : Math.max(getLoadMicros(), Objects.requireNonNull(deliveries).initialMergeMicros());
+  }
+
   boolean hasReplaceLoad() {
     // The snapshots of release 0.1.0 have 0 for no replace load.
     return replacedMicros != NONE && replacedMicros != 0;

@@ -29,15 +29,15 @@ final class StartGaps {
   /** Returns at most one gap for each writer, that of its input with the latest start. */
   List<Gap> listGaps() {
     Deliveries deliveries = progress.deliveries();
-    if (deliveries == null || progress.getLoadMicros() == NONE) {
+    if (deliveries == null || progress.getExportMicros() == NONE) {
       return List.of();
     }
-    List<Gap> gaps = listGaps(deliveries.inputs(), progress.getLoadMicros());
+    List<Gap> gaps = listGaps(deliveries.inputs(), progress.getExportMicros());
 
     long startMicros = deliveries.unpositionedStartMicros();
     if (startMicros != NONE) {
       Interval period =
-          findUncoveredPeriod(progress.getLoadMicros(), startMicros, deliveries.inputs());
+          findUncoveredPeriod(progress.getExportMicros(), startMicros, deliveries.inputs());
       if (period != null && isGapWithoutStatedStart(period)) {
         String reason =
             "the first writes had no positions, and followed the load's as-of time by more than max_lag"
@@ -52,9 +52,13 @@ final class StartGaps {
    * Returns the gaps that must outlast {@code inputs}, and those that an older load brings back.
    */
   List<Gap> listGapsForEviction(List<InputState> inputs) {
-    List<Gap> gaps = listGaps(inputs, progress.getLoadMicros());
-    for (Gap gap :
-        listGaps(inputs, Objects.requireNonNull(progress.deliveries()).oldestLoadMicros())) {
+    List<Gap> gaps = listGaps(inputs, progress.getExportMicros());
+    Deliveries deliveries = Objects.requireNonNull(progress.deliveries());
+    if (!progress.hasReplaceLoad()
+        && deliveries.oldestLoadMicros() == deliveries.oldestMergeMicros()) {
+      return gaps;
+    }
+    for (Gap gap : listGaps(inputs, deliveries.oldestLoadMicros())) {
       gaps.add(new Gap(gap.startMicros(), gap.endMicros() - maxLagMicros, gap.reason()));
     }
     return gaps;
@@ -119,13 +123,12 @@ final class StartGaps {
   }
 
   /**
-   * Nothing shows that updates precede such a start, so only a load that stands for all earlier
-   * ones implies them: a replace load, or an initial load, which covers the time from 0 on.
+   * Nothing shows that updates precede such a start, so only a replace or initial load implies
+   * them.
    */
   private boolean isGapWithoutStatedStart(Interval period) {
-    List<Interval> covered = Objects.requireNonNull(progress.deliveries()).coveredWithoutInputs();
     return (progress.hasReplaceLoad()
-            || (!covered.isEmpty() && covered.getFirst().startMicros() == 0))
+            || Objects.requireNonNull(progress.deliveries()).initialMergeMicros() != NONE)
         && period.endMicros() - period.startMicros() > ProgressEditor.MIN_LOAD_TOLERANCE_MICROS;
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.CreatedTimeBase;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param openedMicros when it last changed from closed to open; a restart does not count
  * @param earlierRejectedCount the rejected records of the sessions before the last checkpoint's
+ * @param unstartedCloseMicros when it closed itself without any checkpoint; from cluster version 3
  */
 public record WriterState(
     String name,
@@ -23,7 +25,18 @@ public record WriterState(
     boolean open,
     long openedMicros,
     @Nullable Checkpoint checkpoint,
-    long earlierRejectedCount) {
+    long earlierRejectedCount,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unstartedCloseMicros) {
+
+  public WriterState(
+      String name,
+      long token,
+      boolean open,
+      long openedMicros,
+      @Nullable Checkpoint checkpoint,
+      long earlierRejectedCount) {
+    this(name, token, open, openedMicros, checkpoint, earlierRejectedCount, null);
+  }
 
   /**
    * The writer's last checkpoint.
@@ -86,6 +99,23 @@ public record WriterState(
   public WriterState withSession(long newToken, boolean newOpen, long nowMicros) {
     return new WriterState(
         name, newToken, newOpen, open ? openedMicros : nowMicros, checkpoint, earlierRejectedCount);
+  }
+
+  /** Returns the writer after a close with its own token. Null forgets that close. */
+  public WriterState withOwnClose(@Nullable Long closeMicros) {
+    return checkpoint != null
+        ? this
+        : new WriterState(name, token, open, openedMicros, null, earlierRejectedCount, closeMicros);
+  }
+
+  /**
+   * A writer that reopens within max_lag of a close without any checkpoint has only restarted, so
+   * it counts as open.
+   */
+  public WriterState ignoreCloseOfRestart(long maxLagMicros, long nowMicros) {
+    return unstartedCloseMicros == null || nowMicros - unstartedCloseMicros > maxLagMicros
+        ? this
+        : new WriterState(name, token, true, openedMicros, checkpoint, earlierRejectedCount);
   }
 
   /**

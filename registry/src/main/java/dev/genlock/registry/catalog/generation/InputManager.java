@@ -4,6 +4,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.InputEditor;
 import dev.genlock.registry.catalog.continuity.InputMigration;
@@ -23,7 +24,7 @@ public final class InputManager {
   private InputManager() {}
 
   /** From cluster version 3 on, gives each generation that has none its {@link Deliveries}. */
-  public static void convertProgress(CatalogEditor editor) {
+  public static void convertProgress(CatalogEditor editor, List<HistoryReply.Entry> history) {
     if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return;
     }
@@ -38,9 +39,8 @@ public final class InputManager {
             // Earlier versions recorded no write that was not progress.
             editor.editProgress(id, converted -> converted.recordDirectWrite(editor.nowMicros));
             if (editor.getSource(id).expiredBeforeMicros() != null) {
-              // The time of the change was not recorded, so this is its only upper bound.
-              editor.editProgress(
-                  id, converted -> converted.recordRetentionChange(editor.nowMicros));
+              long changeMicros = RetentionRules.estimateChangeMicros(editor, id, history);
+              editor.editProgress(id, converted -> converted.recordRetentionChange(changeMicros));
             }
             if (editor.getSource(id).definition().initialLoad() == InitialLoad.REQUIRED) {
               DataVersionManager.requireLoadedArchives(editor, editor.getSource(id));

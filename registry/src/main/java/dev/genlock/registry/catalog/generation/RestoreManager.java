@@ -213,7 +213,7 @@ public final class RestoreManager {
               : view);
     }
     backup.image().deployments().values().forEach(editor.image.deployments::put);
-    StateConverter.convertState(editor);
+    StateConverter.convertState(editor, List.of());
     prepareSources(editor, request);
     editor.recordChange("begin restore", "backup " + request.backupId(), List.of());
   }

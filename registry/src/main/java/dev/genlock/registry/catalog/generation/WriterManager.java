@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns writer sessions. A token is the epoch that issued it, and the image carries the newest one
@@ -49,6 +50,8 @@ public final class WriterManager {
       evictClosedWriter(editor, sourceId);
       writer = new WriterState(request.writer(), 0, false, 0, null, 0);
     }
+    writer =
+        writer.ignoreCloseOfRestart(editor.getSource(sourceId).getMaxLagMicros(), editor.nowMicros);
     long token = issueToken(editor, sourceId, writer, true);
     WriterId writerId = new WriterId(request.generation(), writer.name());
     InputManager.editFedInputs(
@@ -220,10 +223,21 @@ public final class WriterManager {
           WriterId writerId = new WriterId(source.number(), name);
           InputManager.editFedInputs(
               editor, source, inputs -> inputs.keepUnstartedLag(writerId, writer));
+          recordOwnClose(editor, source.id(), name, editor.nowMicros);
         }
+      } else if (forced) {
+        recordOwnClose(editor, source.id(), name, null);
       }
     }
     InputManager.editFedInputs(editor, source, inputs -> inputs.closeWriter(name, forced));
+  }
+
+  private static void recordOwnClose(
+      CatalogEditor editor, int sourceId, String name, @Nullable Long closeMicros) {
+    if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      WriterState writer = getWriter(editor, sourceId, name).withOwnClose(closeMicros);
+      editor.editProgress(sourceId, progress -> progress.putWriter(writer));
+    }
   }
 
   private static long issueToken(

@@ -168,7 +168,7 @@ public final class CatalogStateMachine {
   /** Converts the state after the cluster version in {@code image} rose without a command. */
   public void convertState(ImageEditor image, long nowMicros) {
     CatalogEditor editor = new CatalogEditor(state, image, nowMicros, 0, false);
-    StateConverter.convertState(editor);
+    StateConverter.convertState(editor, auditLog.getEntries());
     state = editor.toState();
   }
 
@@ -323,7 +323,7 @@ public final class CatalogStateMachine {
     int previousVersion = editor.image.getClusterVersion();
     host.raiseClusterVersion(editor.image, version);
     if (version > previousVersion) {
-      StateConverter.convertState(editor);
+      StateConverter.convertState(editor, auditLog.getEntries());
       editor.recordChange("upgrade cluster", "version " + version, List.of());
     }
     return new UpgradeReply(editor.getEpoch(), previousVersion, editor.image.getClusterVersion());

@@ -179,7 +179,7 @@ public final class SalvagedCatalog {
             .values()
             .forEach(view -> editor.image.views.put(view.withRelease1Limits()));
       }
-      StateConverter.convertState(editor);
+      StateConverter.convertState(editor, List.of());
     }
     List<String> changes =
         SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds, salvageTime);
