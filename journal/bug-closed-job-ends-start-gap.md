@@ -1,4 +1,4 @@
-# An unrelated closed session ends the gap of a late start (partly open)
+# An unrelated closed session ended the gap of a late start
 
 **Found by** an independent tester of the latest fixes of the gate.
 
@@ -6,10 +6,12 @@
 
 **Cause.** Every ended input counted as a predecessor of the late one.
 
-**Fix.** It must have begun before the late input. Its eviction ends no gap of an earlier input either.
+**Fix.** An earlier input is a predecessor only once it is closed with token 0 after the late input has begun. That is the operator's statement that one replaces the other, and the refusal asks for it. A session's own close ends no gap, nor does its eviction. An input without a stated start covers only the time [from its first checkpoint](bug-unstated-start-is-trusted.md).
 
-**Still open.** An unrelated session whose first watermark precedes that of the late input still ends the gap when it is closed. Its requests can equal those of a stream that the topic replaces, so the registry cannot tell them apart without a statement of which input a writer continues.
+**Earlier attempt.** Requiring only that the session began first left the bug for a job that ran before the node.
 
-**Rejected.** Accepting only the first stream as a predecessor would, by the code, refuse the replacement of the second of two topics.
+**Limit.** A session that was evicted before the gap existed covers its period as pushes do. A close with token 0 for another reason counts as the statement too.
 
-**Test.** `StreamStartContinuityTest.laterSessionEndsNoStartGapWhenItIsClosedOrEvicted`. `unrelatedSessionBeforeALateStartEndsNoGapWhenItIsClosed` is expected to fail.
+**Test.** `StreamStartContinuityTest.unrelatedSessionBeforeALateStartEndsNoGapWhenItIsClosed` and `UnknownStartContinuityTest.earlierSessionEndsALateStartOnlyByALaterCloseWithTokenZero`. The oracle runs unrelated jobs.
+
+**Cost.** A session that was closed before its successor started late must be closed again, with token 0.

@@ -1,4 +1,4 @@
-# A task that closes its session before each restart never lags (open)
+# A task that closed its session before each restart never lagged
 
 **Found by** an independent tester of the gate's fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `InputEditor.keepUnstartedLag` keeps only a lag that exists at the close, and the next open resets `openedMicros`.
 
-**Fix.** None. Keeping `openedMicros` if the writer reopens within `max_lag` of its close was rejected by reasoning: a healthy periodic job that opens, writes and closes without a checkpoint sends the registry the same commands, and would lag too. The registry does not see a session's rows. A fix needs a close that states whether the task succeeded, or a checkpoint from every such job.
+**Fix.** A writer without any checkpoint that reopens within `max_lag` of its own close keeps `openedMicros`. A checkpoint or a close with token 0 ends the lag.
 
-**Test.** `SessionRestartContinuityTest.taskThatClosesBeforeEachRestartLags` is expected to fail.
+**Test.** `SessionRestartContinuityTest`.
+
+**Cost.** A healthy job that opens and closes a session that often, and never checkpoints, sends the same commands and lags too. It must checkpoint, as the manual asks of every session.

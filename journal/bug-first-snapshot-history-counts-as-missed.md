@@ -7,6 +7,7 @@
 **Cause.** As in 0.2.0, `SuccessorMonitor.findHistoryMicros` exempts no keys of a generation with `initial_load: none`.
 
 **Failed attempt.** The primaries collected the old keys again after the first replace load. The case still failed on real processes, so that was reverted.
+A second attempt gave these generations a history time from cluster version 3 on. It failed `ProducerMoveContinuityTest.onlyAGenerationWithAnInitialLoadMayHoldKeysThatTheOlderNeverHad`, and was reverted too.
 
 **Why it is open.** The older generation does lack those keys, so the refusal is safe. An exemption would extend [a wrong answer](bug-backdated-new-key-counts-as-history.md) to these generations.
 

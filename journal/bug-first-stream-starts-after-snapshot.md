@@ -15,4 +15,4 @@ Pushes and sessions without positions show no earlier records. If they are the f
 
 **Failed attempts.** The oracle found two errors in the first form: an evicted Kafka writer that returned moved the input's start, and an eviction lost a gap that a rollback should have brought back. It also found two refusals that only a snapshot ends, although a writer has the records: a gap between two loads before any stream, and the gap of an evicted input. These stay, and the oracle accepts them.
 
-**Cost.** A load with old event times needs `--as-of` if its stream does not start at position 0. A session with positions that states no start, as over HTTP, is still trusted to start early enough.
+**Cost.** A load with old event times needs `--as-of` if its stream does not start at position 0. Later fixes cover [unstated starts](bug-unstated-start-is-trusted.md), [undated loads](bug-pushes-after-undated-load-are-trusted.md), [closed sessions](bug-closed-job-ends-start-gap.md), and the two refusals above.

@@ -1,4 +1,4 @@
-# A late first record hides the expired records before it (open)
+# A late first record hides the expired records before it (partly open)
 
 **Found by** an independent tester of the latest fixes of the gate.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `TopicReader.createFirstCursors` takes the first record's timestamp as a bound on all earlier ones, which holds only for `LogAppendTime`.
 
-**Why it is open.** The broker keeps no timestamp of a deleted record, so a log whose deleted records precede the load gives the same replies. The only safe bound is the time of the start, which would refuse every load followed by a later start on a topic with a retention. Reading more records would narrow the case without closing it, and was not tried.
+**Fix.** Only the broker dates deleted records, in `LogRetention`. With `LogAppendTime` the bound is the first record. If the log reaches back to `retention.ms`, the bound is that limit, since retention deletes only older records. Otherwise their age is unknown, and the bound is the node's start. The refusal names `--complete-since`, which lowers this bound at any restart. It has its own checkpoint marker, so the option cannot hide records that `--start-from` or an added column passed over.
 
-**Test.** `KafkaRecordLossEndToEndTest.recordsThatExpiredSinceALoadAreAGapDespiteALateFirstRecord`, expected to fail.
+**Still open.** Records that were deleted by size or by hand are no gap if the first remaining one is dated before `retention.ms`. The broker's replies then equal those of ordinary retention. Refusing both would make every start after a load need the option, on any topic that has expired a record.
+
+**Test.** `KafkaRecordLossEndToEndTest.recordsThatExpiredSinceALoadAreAGapDespiteALateFirstRecord` and the three tests after it, the first of which is expected to fail. `LogRetentionTest`.
+
+**Cost.** A node that starts more than `max_lag` after an export needs the option if its topic was trimmed by size or by hand, had no record around the retention's limit, or has an unreadable configuration.

@@ -1,9 +1,13 @@
-# Pushes after a load without `--as-of` are trusted to continue it (open)
+# Pushes after a load without `--as-of` were trusted to continue it
 
 **Found by** the developer of [the check of late starts](bug-first-stream-starts-after-snapshot.md).
 
 **Symptom.** An export from an hour ago is the first load, without `--as-of`, and pushes begin at its seal. The updates of that hour are no gap.
 
-**Why it is open.** A current export whose newest event is an hour old has the same rows and requests, and lacks nothing. The right answer cannot be known, and refusing both would refuse every source with sparse or historical events.
+**Cause.** A current export whose newest event is an hour old has the same requests, and the gate assumed that case.
 
-**Test.** `StreamStartContinuityTest.firstPushLongAfterAnExportWithoutAsOfLeavesAGap`, expected to fail.
+**Fix.** A replace or initial load is dated by its newest event for pushes too, as it was for streams with positions. Repeating the load with `--as-of` states the export's time, and the refusal says so. An old file that is merged into a running stream still changes nothing.
+
+**Test.** `StreamStartContinuityTest.firstPushLongAfterAnExportWithoutAsOfLeavesAGap`. Three tests had asserted that this sequence leaves no gap. They now assert the gap and its end: `ContinuityTest.initialLoadOfHistoricalDataIsProgress`, `initialLoadEndsOnlyTheSilenceBeforeItsSnapshot` and `StreamStartContinuityTest.rollbackOfASnapshotUndoesItsStatementOfAnAsOfTime`.
+
+**Cost.** A pushed source with a finite `max_lag` and historical event times needs `--as-of` in its load.

@@ -1,4 +1,4 @@
-# An input from before the upgrade has no late start (open)
+# An input from before the upgrade had no late start
 
 **Found by** an independent tester of the latest fixes of the gate.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `InputMigration` treats each stream as complete from its beginning.
 
-**Failed attempt.** The migration derived the late start from the saved start positions. It was dropped, because a node of 0.2.0 saves them only if it feeds an older generation. Any other leaves the same state whether it started at offset 0 or 40, so the right answer cannot be known. Assuming a late start would refuse each such source whose export precedes its first record.
+**Fix.** The migration gives each input an [unstated start](bug-unstated-start-is-trusted.md), dated at the generation's first progress or its oldest load. So a later load of an older export is a gap, until the writer states its start with `--complete-since` or `complete_since`.
 
-**Test.** `StreamStartContinuityTest.upgradeKeepsALateStartUntilTheInitialLoad`, expected to fail.
+**Failed attempt.** Deriving the start from the saved start positions, which a node of 0.2.0 saves only if it feeds an older generation.
+
+**Limit.** If both the load and the stream precede the upgrade, the earlier release's decision stays. Otherwise the upgrade itself would block the rollbacks of every source whose export precedes its stream.
+
+**Test.** `StreamStartContinuityTest.upgradeKeepsALateStartUntilTheInitialLoad`. In `UnknownStartContinuityTest`, `upgradeAddsNoGapAfterEarlierLoads` and `kafkaNodeDatesItsDeletedRecordsAfterARestart`.
