@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
@@ -531,6 +532,53 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     ingesters.getLast().close();
 
     assertThat(meters.get("genlock.ingest.gaps").tag("source", source).counter().count()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactedDeleteIsAGapOfALaterLoadOrThatOfAnAddedColumn(boolean addsColumn) throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    int generation = addsColumn ? 2 : 1;
+    String column = ", \"orders\": 5}";
+    String row = formatRow(1, now, 10).replace("}", column);
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), row);
+    Object[] loadArguments = {
+      "load", topic + "_stats@" + generation, snapshot, "--mode=replace", "--max-delete-fraction=1"
+    };
+    sendRecord(now, 1, row);
+    if (addsColumn) {
+      startIngester(null);
+      waitUntilCaughtUp(1);
+      addColumn();
+      cluster.runForJson(loadArguments);
+    }
+    sendRecord(Instant.now(), 1, null);
+    waitUntil(
+        () -> {
+          sendRecord(Instant.now(), 2, formatRow(2, now, 20).replace("}", column));
+          assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
+        });
+
+    String source = topic + "_stats@" + generation;
+    try (KafkaIngester _ =
+        KafkaIngester.start(client, createSettings(generation, "kafka", null), meters)) {
+      waitUntil(
+          () ->
+              assertThat(meters.get("genlock.ingest.rows").tag("source", source).counter().count())
+                  .isPositive());
+    }
+    if (!addsColumn) {
+      cluster.runForJson(loadArguments);
+    }
+
+    assertThat(
+            cluster
+                .runForJson("status")
+                .path("sources")
+                .valueStream()
+                .filter(status -> status.path("name").asString().equals(topic + "_stats"))
+                .map(status -> status.path("gaps").toString().contains("deletes of loaded rows")))
+        .isEqualTo(addsColumn ? List.of(false, true) : List.of(true));
   }
 
   private void compactDeleteWhileNodeIsStopped() throws Exception {

@@ -38,6 +38,8 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
      * No record that the broker had deleted at the writer's first start is newer, in microseconds.
      */
     DELETED_UNTIL(CreatedTimeBase.DELETED_UNTIL_MARKER_NUMBER),
+    /** The time in microseconds from which the writer's first backlog had every delete. */
+    DELETES_SINCE(CreatedTimeBase.DELETES_SINCE_MARKER_NUMBER),
     /**
      * The time in microseconds from which a new writer reads every retained record of the topic.
      */

@@ -116,6 +116,9 @@ public final class KafkaIngester implements AutoCloseable {
   /** No record that was deleted before the first start is newer; -1 if unknown. */
   private long deletedUntilMicros;
 
+  /** The first backlog may lack older deletes, which matter only to a load; -1 if it lacks none. */
+  private long deletesSinceMicros;
+
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
   private volatile boolean registryReachable = true;
@@ -162,6 +165,7 @@ public final class KafkaIngester implements AutoCloseable {
         findOwnTopicMarkers(CheckpointMarker.Kind.COMPLETE_SINCE).max().orElse(-1);
     deletedUntilMicros = findOwnTopicMarkers(CheckpointMarker.Kind.DELETED_UNTIL).max().orElse(-1);
     applyStatedStart();
+    deletesSinceMicros = findOwnTopicMarkers(CheckpointMarker.Kind.DELETES_SINCE).max().orElse(-1);
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -425,6 +429,9 @@ public final class KafkaIngester implements AutoCloseable {
     if (completeSinceMicros >= 0) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.COMPLETE_SINCE, completeSinceMicros);
     }
+    if (deletesSinceMicros >= 0) {
+      checkpoint.addTopicMarker(CheckpointMarker.Kind.DELETES_SINCE, deletesSinceMicros);
+    }
     if (deletedUntilMicros >= 0) {
       checkpoint.addTopicMarker(CheckpointMarker.Kind.DELETED_UNTIL, deletedUntilMicros);
     }
@@ -672,9 +679,14 @@ public final class KafkaIngester implements AutoCloseable {
       }
       long expiredMicros =
           client.getClusterTimeMicros() - TimeUnit.MICROSECONDS.convert(deleteRetention);
+      if (cursor.getPreviousTimestampMicros() - TimeLimits.MAX_FUTURE_MICROS > expiredMicros) {
+        return;
+      }
       long fromOffset = cursor.getDeleteCheckOffset(expiredMicros);
+      if (fromOffset > cursor.getNextOffset()) {
+        deletesSinceMicros = Math.max(deletesSinceMicros, expiredMicros);
+      }
       if (fromOffset < toOffset
-          && cursor.getPreviousTimestampMicros() - TimeLimits.MAX_FUTURE_MICROS <= expiredMicros
           && watermarks.findMinAppendMicros(cursor.getName(), fromOffset) <= expiredMicros) {
         compactedOffsets.addRange(
             cursor.getName(),

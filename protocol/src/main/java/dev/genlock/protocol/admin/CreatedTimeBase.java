@@ -23,6 +23,9 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   /** Likewise, for the records that the broker had deleted at the writer's first start. */
   public static final int DELETED_UNTIL_MARKER_NUMBER = 9;
 
+  /** The marker of a time before which compaction may have removed deletes of a first backlog. */
+  public static final int DELETES_SINCE_MARKER_NUMBER = 10;
+
   /** The marker of the backlog in which a new writer needs no compacted deletes. */
   public static final int FIRST_START_MARKER_NUMBER = 1;
 
@@ -37,6 +40,7 @@ public record CreatedTimeBase(String partition, long position, long baseMicros) 
   public boolean concernsOnlyItsWriter() {
     return hasMarkerNumber(FIRST_START_MARKER_NUMBER)
         || hasMarkerNumber(REJECTION_MARKER_NUMBER)
+        || hasMarkerNumber(DELETES_SINCE_MARKER_NUMBER)
         || datesWriterStart();
   }
 

@@ -434,7 +434,7 @@ class DataVersionContinuityTest extends DataVersionFixture {
     applySource(settings);
     Instant eventTime = getNow();
     push(1, eventTime);
-    getStatus();
+    advanceTime(MINUTE);
     applySource(settings + ", revision: v2");
     replace(2, eventTime);
     getStatus();

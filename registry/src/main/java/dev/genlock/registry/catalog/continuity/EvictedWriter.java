@@ -46,6 +46,7 @@ public record EvictedWriter(long nameHash, long provenMicros, long minPosition) 
         positions,
         List.of(),
         null,
-        false);
+        false,
+        SourceProgress.NONE);
   }
 }

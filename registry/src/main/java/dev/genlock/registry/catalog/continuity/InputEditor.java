@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.continuity;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -223,6 +224,7 @@ public final class InputEditor {
         .forEach(knownTopics::add);
     long sinceMicros = computeSinceMicros(checkpoint);
     OptionalLong statedStartMicros = checkpoint.findStatedStartMicros();
+    CreatedTimeBase deletesMarker = checkpoint.findDeletesMarker();
     List<Interval> intervals = new ArrayList<>();
     for (InputId id : provenIds) {
       InputState known = inputs.get(id);
@@ -238,6 +240,11 @@ public final class InputEditor {
                   ? checkpoint.createLateStart(
                       partition, before.streamMicros() == NONE, statedStartMicros)
                   : checkpoint.updateLateStart(input, statedStartMicros));
+      if (deletesMarker != null
+          && deletesMarker.partition().equals(partition)
+          && checkpoint.writerId().equals(input.firstWriter())) {
+        input = input.withDeletesSince(deletesMarker.decodeMarkerValue());
+      }
       putInput(input);
       if (input.sinceMicros() <= input.provenMicros()) {
         intervals.add(new Interval(input.sinceMicros(), input.provenMicros()));
@@ -388,7 +395,8 @@ public final class InputEditor {
             : DeliveredPositions.startAt(isTopicKnown ? 0 : checkpoint.getFirstPosition(partition)),
         List.of(),
         null,
-        false);
+        false,
+        NONE);
   }
 
   /**

@@ -142,7 +142,8 @@ public final class InputMigration {
                   null,
                   List.of(),
                   null,
-                  false));
+                  false,
+                  NONE));
       if (id.partition() != null) {
         DeliveredPositions positions = mergePositions(input, writerId, writer, id.partition());
         long position = positions.nextPosition();

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param silences the lags that ended without positions
  * @param lateStart null if the input was read from position 0, or has no positions
  * @param replaced whether it was closed with token 0 after another input had started late
+ * @param deletesSinceMicros compaction may have removed older deletes before {@code firstWriter}
+ *     read them; {@code NONE} if it removed none
  */
 public record InputState(
     InputId id,
@@ -30,7 +32,8 @@ public record InputState(
     @Nullable DeliveredPositions positions,
     List<Silence> silences,
     @Nullable LateStart lateStart,
-    boolean replaced) {
+    boolean replaced,
+    long deletesSinceMicros) {
   private static final int MAX_SILENCE_COUNT = 8;
 
   /** Stands for the unknown inputs of a session that was closed before its first checkpoint. */
@@ -46,7 +49,8 @@ public record InputState(
         null,
         List.of(),
         null,
-        false);
+        false,
+        SourceProgress.NONE);
   }
 
   boolean isPlaceholder() {
@@ -81,7 +85,8 @@ public record InputState(
             positions,
             silences,
             lateStart,
-            replaced);
+            replaced,
+            deletesSinceMicros);
   }
 
   InputState withLateStart(@Nullable LateStart newLateStart) {
@@ -96,7 +101,8 @@ public record InputState(
         positions,
         silences,
         newLateStart,
-        replaced);
+        replaced,
+        deletesSinceMicros);
   }
 
   InputState withWriters(List<WriterId> newWriters, boolean newEnded) {
@@ -111,7 +117,8 @@ public record InputState(
         positions,
         silences,
         lateStart,
-        replaced && newEnded);
+        replaced && newEnded,
+        deletesSinceMicros);
   }
 
   InputState markReplaced() {
@@ -126,7 +133,24 @@ public record InputState(
         positions,
         silences,
         lateStart,
-        true);
+        true,
+        deletesSinceMicros);
+  }
+
+  InputState withDeletesSince(long timeMicros) {
+    return new InputState(
+        id,
+        writers,
+        ended,
+        firstWriter,
+        sinceMicros,
+        provenMicros,
+        checkpointMicros,
+        positions,
+        silences,
+        lateStart,
+        replaced,
+        Math.max(deletesSinceMicros, timeMicros));
   }
 
   InputState withCheckpoint(WriterState.Checkpoint checkpoint) {
@@ -141,7 +165,8 @@ public record InputState(
         positions,
         silences,
         lateStart,
-        replaced);
+        replaced,
+        deletesSinceMicros);
   }
 
   /** Positions show exactly which records are missing, so they replace the silences. */
@@ -157,7 +182,8 @@ public record InputState(
         newPositions,
         List.of(),
         lateStart,
-        replaced);
+        replaced,
+        deletesSinceMicros);
   }
 
   InputState withSilenceUntil(long endMicros, SourceProgress progress) {
@@ -180,7 +206,8 @@ public record InputState(
         positions,
         List.copyOf(all),
         lateStart,
-        replaced);
+        replaced,
+        deletesSinceMicros);
   }
 
   boolean hasWriterNamed(String name) {
@@ -204,6 +231,15 @@ public record InputState(
                 : id.formatName() + " was not resumed; a checkpoint of its position ends the gap";
         gaps.add(silence.toGap(progress.snapshotMicros(), maxLagMicros, reason));
       }
+    }
+    long exportMicros = progress.getExportMicros();
+    if (exportMicros != SourceProgress.NONE
+        && exportMicros < deletesSinceMicros
+        && deletesSinceMicros >= minEndMicros) {
+      String reason =
+          "before topic %s was first read, compaction may have removed deletes of loaded rows"
+              .formatted(id.findTopic());
+      gaps.add(new Gap(exportMicros, deletesSinceMicros, reason));
     }
     if (positions != null) {
       for (DeliveredPositions.MissingRange range : positions.missingRanges()) {

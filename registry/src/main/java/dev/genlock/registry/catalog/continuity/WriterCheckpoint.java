@@ -79,6 +79,14 @@ public record WriterCheckpoint(
         .max();
   }
 
+  /** Returns the marker of compacted deletes. It holds for its partition's whole topic. */
+  @Nullable CreatedTimeBase findDeletesMarker() {
+    return Objects.requireNonNullElse(saved.createdTimeBases(), List.<CreatedTimeBase>of()).stream()
+        .filter(base -> base.hasMarkerNumber(CreatedTimeBase.DELETES_SINCE_MARKER_NUMBER))
+        .findAny()
+        .orElse(null);
+  }
+
   /**
    * Returns the late start of a partition that this checkpoint is the first to name.
    *
