@@ -12,4 +12,4 @@
 
 **Cost.** Two more commits for each load, two commands and a snapshot field.
 
-**Limit.** A replace load's reservation is the commit after its start, so an election between the two still loses it.
+**Limit.** A replace load's reservation is the commit after its start. An election between the two was [handled later](bug-election-loses-replace-reservation.md).

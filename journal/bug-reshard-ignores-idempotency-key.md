@@ -12,4 +12,4 @@
 
 **Cost.** One command, and one more commit for each reshard.
 
-**Limit.** The start and the reply are two commits. If the leader is lost between them, the retry is a new request, which changes nothing while the keyspace has that count or is changing to it.
+**Limit.** The start and the reply were two commits, until [a later fix](bug-election-loses-reshard-reply.md).

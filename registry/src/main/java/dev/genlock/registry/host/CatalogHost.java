@@ -10,6 +10,7 @@ import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.placement.ReshardStep;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,9 @@ public interface CatalogHost {
    * @throws GenlockException if the reshard is refused
    */
   CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun);
+
+  /** Applies a step that the planner has checked. Valid during apply. */
+  void applyReshardStep(ImageEditor editor, ReshardStep step);
 
   /** Returns the memory that a running reshard still needs on each node. Valid on the leader. */
   Map<String, Long> getReshardReservedBytes();

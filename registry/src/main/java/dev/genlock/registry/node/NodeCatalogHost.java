@@ -159,6 +159,11 @@ record NodeCatalogHost(
   }
 
   @Override
+  public void applyReshardStep(ImageEditor editor, ReshardStep step) {
+    step.apply(editor, state.getReplicationFactor(), state.getLastShardId());
+  }
+
+  @Override
   public CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun) {
     Leader leader = findLeader.get();
     if (leader == null) {

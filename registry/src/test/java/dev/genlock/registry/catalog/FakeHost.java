@@ -17,6 +17,7 @@ import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.host.WorkQueue;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.testing.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -363,6 +364,11 @@ final class FakeHost implements CatalogHost {
     return comparisonResults.getOrDefault(
         olderId,
         new SourceComparison.Result(Long.MIN_VALUE, 0, Long.MAX_VALUE, newestMicros, false));
+  }
+
+  @Override
+  public void applyReshardStep(ImageEditor editor, ReshardStep step) {
+    step.apply(editor, NODE_IDS.size(), 0);
   }
 
   @Override

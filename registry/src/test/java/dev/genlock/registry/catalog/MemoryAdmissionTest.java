@@ -18,6 +18,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.BeginLoad;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RowSample;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,31 @@ class MemoryAdmissionTest extends DataVersionFixture {
 
     assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
     assertThat(host.log).allMatch(command -> command.length < TEXT_BYTES);
+  }
+
+  @Test
+  void replaceLoadIsAcknowledgedOnlyWithACommittedReservation() {
+    var load =
+        new AdminRequest.BeginReplace(
+            "stats", 1, getNow(), null, 200_000, 200_000L * TEXT_BYTES, null, List.of());
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    host.holdCommits = true;
+    var firstAttempt = send(load, options);
+    while (findSource(1).findStagedVersion() == null) {
+      host.heldCommits.remove().run();
+      host.loop.runForMillis(0);
+    }
+    host.holdCommits = false;
+    host.catalog.onLeadershipChanged(false);
+    // The reservation's command is then too old to take effect.
+    advanceTime(Duration.ofSeconds(11));
+    host.heldCommits.forEach(Runnable::run);
+    host.catalog.onLeadershipChanged(true);
+
+    assertRefused(ErrorCode.UNAVAILABLE, firstAttempt::await);
+    int stagedId = findSource(1).findStagedVersion().tableId();
+    assertThat(call(load, options).changeId()).isEqualTo(stagedId);
+    assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.ExcessRecords;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.machine.BackupDecoder;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
@@ -414,8 +415,9 @@ public final class Coordinator {
             reply ->
                 call.options().dryRun()
                     ? CompletableFuture.completedFuture(reply)
-                    // The load has begun, whether or not its reservation is committed.
-                    : admission.reserveReplace(load, report).handle((_, _) -> reply));
+                    // If this commit fails, the caller's retry gets the same load and reserves
+                    // again.
+                    : admission.reserveReplace(load, report).thenApply(_ -> reply));
   }
 
   private CompletableFuture<byte[]> registerManifest(
@@ -560,7 +562,7 @@ public final class Coordinator {
     }
   }
 
-  /** The placement planner's command carries a reshard, so it does not pass through the catalog. */
+  /** The placement planner checks a reshard, and also starts it unless its reply must be saved. */
   private CompletableFuture<byte[]> startReshard(
       AdminRequest.ReshardKeyspace request, AdminOptions options) {
     String key = options.dryRun() ? null : options.idempotencyKey();
@@ -572,15 +574,18 @@ public final class Coordinator {
       return CompletableFuture.completedFuture(firstReply);
     }
     options.checkExpectedEpoch(leader.host.getImage().epoch());
+    boolean savesReply =
+        key != null && leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3);
     return leader
         .host
-        .startReshard(request.keyspaceId(), request.shardCount(), options.dryRun())
+        .startReshard(request.keyspaceId(), request.shardCount(), options.dryRun() || savesReply)
         .thenCompose(
             _ ->
-                key != null && leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                savesReply
                     ? execute(
                         new AdminEnvelope(request, options.withExpectedEpoch(null)),
-                        new Command.RecordReshard(),
+                        new Command.RecordReshard(
+                            ReshardManager.findStart(leader.host.getImage(), request)),
                         leader.createEmptyEvidence())
                     : encodeReply(new EpochReply(leader.host.getImage().epoch())));
   }

@@ -2,24 +2,50 @@ package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.placement.CapacityModel;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.roster.MemberHealth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends the reshards that an operator cancels, that a node cannot continue, or that lose a shard.
+ * Checks the start of a requested reshard, and ends the reshards that an operator cancels, that a
+ * node cannot continue, or that lose a shard.
  */
 public final class ReshardManager {
   private static final String REQUESTED = "an operator requested it";
 
   private ReshardManager() {}
+
+  /** Returns the first step of a checked request, or null if the keyspace needs no reshard. */
+  public static ReshardStep.@Nullable Start findStart(
+      ClusterImage image, AdminRequest.ReshardKeyspace request) {
+    Keyspace keyspace = Objects.requireNonNull(image.keyspaces().get(request.keyspaceId()));
+    return keyspace.countTargetShards() == request.shardCount()
+        ? null
+        : new ReshardStep.Start(
+            keyspace.id(), keyspace.shardIds().getFirst(), request.shardCount());
+  }
+
+  /** A concurrent change can void {@code start}. The checks of the retry then report the reason. */
+  public static void checkStarted(CatalogEditor editor, ReshardStep.Start start) {
+    Keyspace keyspace = editor.image.keyspaces.find(start.keyspaceId());
+    if (keyspace == null || keyspace.countTargetShards() != start.shardCount()) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "keyspace %d or the store nodes changed before the reshard started; retry"
+              .formatted(start.keyspaceId()));
+    }
+  }
 
   /** Cancels a running reshard, or ends the warning about one that has failed. */
   public static void cancelReshard(CatalogEditor editor, int keyspaceId) {

@@ -43,6 +43,7 @@ import dev.genlock.registry.catalog.state.LoadReservation;
 import dev.genlock.registry.catalog.state.RetryRecords;
 import dev.genlock.registry.catalog.state.SavedReply;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.placement.ReshardStep;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -302,7 +303,13 @@ public final class CatalogStateMachine {
       case Command.ReserveMemory(LoadReservation reservation) ->
           reservations.put(reservation.load(), reservation);
       case Command.ReleaseMemory release -> reservations.remove(release.load());
-      case Command.RecordEvidence _, Command.RecordReshard _ -> {}
+      case Command.RecordReshard(ReshardStep.Start start) -> {
+        if (start != null) {
+          host.applyReshardStep(editor.image, start);
+          ReshardManager.checkStarted(editor, start);
+        }
+      }
+      case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
   }

@@ -17,6 +17,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.LoadReservation;
 import dev.genlock.registry.catalog.state.StoredManifest;
+import dev.genlock.registry.placement.ReshardStep;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,8 +109,11 @@ public record Command(
   /** The end of a load's reservation. From cluster version 3 on. */
   public record ReleaseMemory(LoadReservation.LoadId load) implements Operation {}
 
-  /** Saves the reply to a reshard, which the planner has started. From cluster version 3 on. */
-  public record RecordReshard() implements Operation {}
+  /**
+   * Starts a reshard and saves its reply in one commit. {@code start} is null if the keyspace needs
+   * none. From cluster version 3 on.
+   */
+  public record RecordReshard(ReshardStep.@Nullable Start start) implements Operation {}
 
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}
