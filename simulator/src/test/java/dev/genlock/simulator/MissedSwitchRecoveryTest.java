@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
@@ -186,6 +187,46 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
         .noneMatch(warning -> warning.contains("no record"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "rollback load, good",
+    "earlier, good",
+    "earlier load, good",
+    "rollback redo load, bad"
+  })
+  void recoveredReplicaServesTheSnapshotThatNoMissedSwitchUndid(String steps, String expected) {
+    startCluster(3);
+    Instant start = getNow();
+    replaceOrders(start.minusSeconds(300), "good");
+    awaitResult(
+        writer.writeAsync(
+            List.of(Map.of("id", -2, "time", start.minusSeconds(280), "text", "written"))));
+    replaceOrders(start.minusSeconds(200), "bad");
+    getStore(3).getHost().stopProcess(false);
+    for (String step : steps.split(" ", -1)) {
+      runForMillis(5000);
+      switch (step) {
+        case "rollback" -> callAdmin(new AdminRequest.RollBackSource("orders", 1, 1));
+        case "redo" -> callAdmin(new AdminRequest.RollBackSource("orders", 1, 2));
+        case "earlier" -> replaceOrders(start.minusSeconds(250), "missed");
+        default -> replaceOrders(start.minusSeconds(100), "missed");
+      }
+    }
+
+    assertRecoveryKeepsWrittenRows();
+
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).getString(0))
+        .isEqualTo(expected);
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -2))).isPresent(0))
+        .as("a row that was written between the two snapshots")
+        .isEqualTo(expected.equals("good"));
+  }
+
+  private void replaceOrders(Instant asOf, String text) {
+    replaceSource("orders", asOf, asOf, text);
+  }
+
   private void expireArchivedVersions() {
     for (SimulatedRegistryServer registry : cluster.registryServers) {
       registry.getHost().stopProcess(false);
@@ -216,12 +257,16 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
   }
 
   private void replaceVisits(Instant eventTime, String text) {
-    SourceWriter visits = awaitResult(client.openWriterAsync("visits", 1, null));
+    replaceSource("visits", getNow(), eventTime, text);
+  }
+
+  private void replaceSource(String name, Instant asOf, Instant eventTime, String text) {
+    SourceWriter loader = awaitResult(client.openWriterAsync(name, 1, null));
     AdminRequest.BeginReplace request =
-        new AdminRequest.BeginReplace("visits", 1, getNow(), eventTime, 1, 0, 1.0, List.of());
+        new AdminRequest.BeginReplace(name, 1, asOf, eventTime, 1, 0, 1.0, List.of());
     ReplaceLoad load =
         awaitResult(
-            client.getDataVersionClient().beginReplaceAsync(visits, request, AdminOptions.DEFAULT));
+            client.getDataVersionClient().beginReplaceAsync(loader, request, AdminOptions.DEFAULT));
     awaitResult(load.writeAsync(List.of(Map.of("id", -1, "time", eventTime, "text", text))));
     awaitResult(load.sealAsync());
   }

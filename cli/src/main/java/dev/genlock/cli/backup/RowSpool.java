@@ -88,15 +88,14 @@ final class RowSpool implements AutoCloseable {
           source.id(),
           missed.tableId(),
           input.scan(),
-          row -> input.includesRow(row) && !isRevoked(row, missed, table.getRows()));
+          row -> input.includesRow(row) && !isRevoked(row, input.baseMicros(), table.getRows()));
     }
   }
 
   /** Returns whether a correction in {@code servedRows} has replaced a written row. */
-  private static boolean isRevoked(RowBlockReader row, DataVersion missed, Table servedRows) {
+  private static boolean isRevoked(RowBlockReader row, long baseMicros, Table servedRows) {
     byte[] bytes = row.getBuffer();
-    if (RowTrailer.getOrderMicros(bytes, row.getRowOffset(), row.getRowLength())
-        <= missed.asOfMicros()) {
+    if (RowTrailer.getOrderMicros(bytes, row.getRowOffset(), row.getRowLength()) <= baseMicros) {
       return false;
     }
     byte[] holder = {};

@@ -1,6 +1,5 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowOrder;
@@ -26,7 +25,6 @@ final class MissedMerge {
   /** Computes the derived columns, which archives lack. */
   private final WriteQueue archivedRows;
 
-  private final long stagedMicros;
   private final MergeInput servedRows;
   private final int stagedTableId;
 
@@ -38,20 +36,10 @@ final class MissedMerge {
         new WriteQueue(
             shard, BackgroundTask.MAX_PAGES_PER_ENTRY * node.limits.backfillBytes(), null);
     stagedTableId = TableIds.toStaged(source.getId());
-    stagedMicros = findAsOfMicros(source, table.getStagedVersionId());
     archives.addAll(
         MergeInput.listInputs(
             state, source.generation(), table.getVersionId(), table.getStagedVersionId()));
     servedRows = archives.removeFirst();
-  }
-
-  /** Returns {@code Long.MIN_VALUE} for a version that has expired. */
-  private static long findAsOfMicros(IndexedSource source, int versionId) {
-    return source.generation().dataVersions().stream()
-        .filter(version -> version.tableId() == versionId)
-        .mapToLong(DataVersion::asOfMicros)
-        .findFirst()
-        .orElse(Long.MIN_VALUE);
   }
 
   boolean isFinished() {
@@ -109,7 +97,7 @@ final class MissedMerge {
       int length = row.getRowLength();
       long keyHash = row.computeKeyHash();
       boolean isRevoked =
-          RowTrailer.getOrderMicros(buffer, offset, length) > stagedMicros
+          RowTrailer.getOrderMicros(buffer, offset, length) > servedRows.baseMicros()
               && entry.findCurrentRow(state, source.getId(), keyHash, row)
               && RowOrder.isRevoked(
                   buffer,

@@ -235,8 +235,8 @@ public final class DataVersionManager {
   }
 
   /**
-   * Keeps the records that a remaining version undoes. Their archives are not read, because those
-   * that supersede their rows may have no record.
+   * Keeps the records that a remaining version undoes. Their floor marks them as expired, because
+   * the archives that supersede their rows may have no record.
    */
   private static void recordExpiredVersion(
       CatalogEditor editor, int sourceId, DataVersion expired) {
