@@ -11,3 +11,5 @@
 **Test.** `VersionSwitchTest.oneReadHasRowsOfOneDataVersion` is expected to fail.
 
 **Promise.** None is broken. Release 0.2.0 states that a vector is not a snapshot, and that one can hold rows of both versions while `SWITCHING`. Each row is linearizable, and every shard switches once one has.
+
+**Detection.** A client cannot detect the mix today. A reply's epoch is that of the node's lease, which is the same before and after a shard's switch, and a row's tag names only its generation. In a simulation that killed one of six store nodes at the seal, reads were mixed for 1.2 s. A client that retried would have stalled or failed them, although reads are promised to continue after one node's failure.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
@@ -221,6 +222,26 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -2))).isPresent(0))
         .as("a row that was written between the two snapshots")
         .isEqualTo(expected.equals("good"));
+  }
+
+  @Test
+  @ExpectedToFail("recover-after-unrecorded-rollback")
+  void recoveredReplicaDropsAnUndoneLoadAfterTheRestoredVersionHasExpired() {
+    startCluster(3);
+    replaceOrders(getNow().minusSeconds(200), "bad");
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    callAdmin(new AdminRequest.RollBackSource("orders", 1, null));
+    runForMillis(5000);
+    replaceOrders(getNow().minusSeconds(100), "missed");
+    expireArchivedVersions();
+
+    assertRecoveryKeepsWrittenRows();
+
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).isPresent(0))
+        .as("the row of the undone load")
+        .isFalse();
   }
 
   private void replaceOrders(Instant asOf, String text) {
