@@ -5,7 +5,7 @@
 | Test | Result |
 |---|---|
 | `RelayRouterTest`, the last acknowledgement within 50 ms (raised to 110) | Passes, and is restored. |
-| `RelayRouterTest.silentRelayIsBypassedAndThenAvoided`, 90 to 150 ms | Takes 255 ms. The bound follows the relay timeout, which a08be186 raised on purpose because it expired for almost every entry on slow machines. Healthy replication took 200 ms there (`relay-groups.md`), so no fixed timeout meets both. No promise rests on the bound: a silent relay stalls the commit as a reader anyway. Not restored. |
+| `RelayRouterTest.silentRelayIsBypassedAndThenAvoided`, 90 to 150 ms | Restored; see `bug-silent-relay-is-bypassed-late.md`. |
 | `LargeClusterTest`, all reads ended 150 ms after an outage | Restored; see `bug-reads-resume-late-after-outage.md`. |
 
 **Exceptions that `docs/guarantees.md` had gained.**

@@ -44,6 +44,9 @@ final class RelayRouter {
 
   private static final int MAX_RELAYED_ATTEMPTS = 2;
 
+  /** The peak delay of acknowledgements falls by the elapsed time over this. */
+  private static final int PEAK_DECAY_DIVISOR = 500;
+
   private final EventLoop loop;
   private final FrameSender sender;
   private final Supplier<RoundPlan> currentPlan;
@@ -66,6 +69,9 @@ final class RelayRouter {
   /** The members whose acknowledgements this relay still expects. It only times the answer. */
   private final Map<String, Set<String>> awaitedIdsByPrimaryId = new HashMap<>();
 
+  private long peakAckDelayNanos;
+  private long peakUpdateNanos;
+
   private record Member(int shardId, String nodeId) {}
 
   private record ReturnRoute(String primaryId, String relayId) {}
@@ -74,8 +80,10 @@ final class RelayRouter {
   private static final class Multicast {
     final PeerMessage message;
     final byte[] frame;
+    final long sentNanos;
 
-    Multicast(PeerMessage message, byte[] frame) {
+    Multicast(PeerMessage message, byte[] frame, long sentNanos) {
+      this.sentNanos = sentNanos;
       this.message = message;
       this.frame = frame;
     }
@@ -97,6 +105,7 @@ final class RelayRouter {
     this.currentPlan = currentPlan;
     this.encoder = encoder;
     this.receiver = receiver;
+    peakUpdateNanos = loop.getNanoTime();
     forwardedMessages = meters.counter("genlock.store.relay.forwarded.messages");
     bypasses = meters.counter("genlock.store.relay.bypasses");
   }
@@ -178,7 +187,11 @@ final class RelayRouter {
 
   private void deliverMessage(Roster.Reader origin, Roster.Reader peer, PeerMessage message) {
     if (message instanceof Ack && !unacknowledged.isEmpty()) {
-      unacknowledged.remove(new Member(message.shardId(), origin.nodeId()));
+      Multicast acknowledged =
+          unacknowledged.remove(new Member(message.shardId(), origin.nodeId()));
+      if (acknowledged != null) {
+        recordAckDelay(acknowledged);
+      }
     } else if (needsAck(message)) {
       if (peer.equals(origin)) {
         returnRoutesByShardId.remove(message.shardId());
@@ -190,11 +203,18 @@ final class RelayRouter {
     receiver.accept(origin, message);
   }
 
+  private void recordAckDelay(Multicast multicast) {
+    long nowNanos = loop.getNanoTime();
+    long decayNanos = (nowNanos - peakUpdateNanos) / PEAK_DECAY_DIVISOR;
+    peakAckDelayNanos = Math.max(peakAckDelayNanos - decayNanos, nowNanos - multicast.sentNanos);
+    peakUpdateNanos = nowNanos;
+  }
+
   private void sendMulticasts() {
     Map<Integer, Delivery> deliveries = new TreeMap<>();
     unsent.forEach(
         (message, destinationIdsByGroup) -> {
-          Multicast multicast = new Multicast(message, encoder.apply(message));
+          Multicast multicast = new Multicast(message, encoder.apply(message), loop.getNanoTime());
           destinationIdsByGroup.forEach(
               (groupIndex, nodeIds) -> {
                 deliveries
@@ -242,7 +262,7 @@ final class RelayRouter {
         && delivery.destinationIds.keySet().stream().anyMatch(sent -> needsAck(sent.message))) {
       // After a pause of this process, the second timer lets the acknowledgements be read first.
       loop.schedule(
-          plan.getBypassTimeoutNanos(),
+          plan.getBypassTimeoutNanos(peakAckDelayNanos),
           () ->
               loop.schedule(
                   plan.getNoticeGapNanos(), () -> checkDelivery(delivery, relayId, triedRelayIds)));
@@ -270,6 +290,7 @@ final class RelayRouter {
           awaitedIds.add(nodeId);
           if (unacknowledged.get(member) == sent.getKey()) {
             lateMembers.add(member);
+            recordAckDelay(sent.getKey());
           }
         }
       }

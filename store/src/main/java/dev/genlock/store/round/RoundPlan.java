@@ -52,6 +52,9 @@ public final class RoundPlan {
    */
   private static final int BYPASS_MARGIN_GAPS = 110;
 
+  /** The same, while all recent acknowledgements were prompt. */
+  private static final int MIN_BYPASS_MARGIN_GAPS = 15;
+
   /** A round covers an entry's spread frames, their acknowledgements, the decision and a margin. */
   private static final double MULTICASTS_PER_ROUND = 6.25;
 
@@ -223,13 +226,22 @@ public final class RoundPlan {
         + 2 * HOP_GAPS * frameGapNanos;
   }
 
-  /** Returns the time after which a message without an acknowledgement takes another route. */
-  public long getBypassTimeoutNanos() {
-    return getPrimaryLingerNanos()
-        + groups.getGroupCount() * getPrimaryEntryGapNanos()
-        + getRelayLingerNanos()
-        + getAckLingerNanos()
-        + (2 * HOP_GAPS + BYPASS_MARGIN_GAPS) * frameGapNanos;
+  /**
+   * Returns the time after which a message without an acknowledgement takes another route.
+   *
+   * @param peakAckDelayNanos the longest recent wait for an acknowledgement
+   */
+  public long getBypassTimeoutNanos(long peakAckDelayNanos) {
+    long plannedNanos =
+        getPrimaryLingerNanos()
+            + groups.getGroupCount() * getPrimaryEntryGapNanos()
+            + getRelayLingerNanos()
+            + getAckLingerNanos()
+            + 2 * HOP_GAPS * frameGapNanos;
+    return Math.clamp(
+        2 * peakAckDelayNanos,
+        plannedNanos + MIN_BYPASS_MARGIN_GAPS * frameGapNanos,
+        plannedNanos + BYPASS_MARGIN_GAPS * frameGapNanos);
   }
 
   private static long roundUp(double nanos) {

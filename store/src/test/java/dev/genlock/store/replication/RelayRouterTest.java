@@ -37,6 +37,7 @@ class RelayRouterTest {
   private final List<String> relayIds = primaryPlan.listRelayIds(2);
   private BiPredicate<String, String> isCut = (_, _) -> false;
   private long lastAckMillis;
+  private long frameDelayMillis = 1;
 
   RelayRouterTest() {
     IMAGE.nodes().keySet().forEach(nodeId -> nodes.put(nodeId, new Node(nodeId)));
@@ -60,11 +61,25 @@ class RelayRouterTest {
 
     replicateEntry();
     assertThat(acknowledgers).containsExactlyInAnyOrderElementsOf(listProcesses(otherIds));
-    assertThat(lastAckMillis).isBetween(220L, 300L);
+    assertThat(lastAckMillis).isBetween(90L, 150L);
 
     replicateEntry();
     assertThat(acknowledgers).hasSize(otherIds.size());
     assertThat(lastAckMillis).isLessThan(50);
+  }
+
+  @Test
+  void slowRelaysAreNotBypassedAfterTheFirstEntry() {
+    frameDelayMillis = 40;
+    replicateEntry();
+
+    for (int entryIndex = 0; entryIndex < 100; entryIndex++) {
+      frameSenderIds.clear();
+      replicateEntry();
+
+      assertThat(lastAckMillis).isGreaterThan(150);
+      assertThat(frameSenderIds).filteredOn(PRIMARY_ID::equals).hasSize(5);
+    }
   }
 
   @Test
@@ -96,8 +111,8 @@ class RelayRouterTest {
     primary.startNanos = loop.getNanoTime();
     CACHE_IDS.forEach(
         id -> primary.router.tryMulticast(id, new Append(0, 1, 0, 0, 0, true, List.of())));
-    loop.schedule(800 * MILLIS, () -> {});
-    loop.runUntil(() -> loop.getNanoTime() >= primary.startNanos + 800 * MILLIS);
+    loop.schedule(500 * MILLIS, () -> {});
+    loop.runUntil(() -> loop.getNanoTime() >= primary.startNanos + 500 * MILLIS);
   }
 
   private static List<Roster.Reader> listProcesses(List<String> nodeIds) {
@@ -136,7 +151,7 @@ class RelayRouterTest {
       frameReceiverIds.add(nodeId);
       if (!isCut.test(process.nodeId(), nodeId)) {
         loop.schedule(
-            MILLIS,
+            frameDelayMillis * MILLIS,
             () -> messages.forEach(message -> nodes.get(nodeId).router.receive(process, message)));
       }
       return 1;
