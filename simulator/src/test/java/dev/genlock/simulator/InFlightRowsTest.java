@@ -42,9 +42,6 @@ class InFlightRowsTest {
 
   private static final long FAULT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** The documented time until a node with a slow disk is excluded. */
-  private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(4);
-
   /** A client's hedge delay, a reader's wait for the primary, and a few round trips. */
   private static final long MAX_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
@@ -254,8 +251,7 @@ class InFlightRowsTest {
         getHotRoster(cluster.getImage()).shardId(),
         frameCount,
         () -> nodeIds.forEach(nodeId -> injectFailure(cluster, nodeId, failure)));
-    scheduler.runUntil(
-        scheduler.getNowNanos() + (failure == Failure.DISK_STALL ? DISK_STALL_NANOS : FAULT_NANOS));
+    scheduler.runUntil(scheduler.getNowNanos() + FAULT_NANOS);
     assertThat(nodeIds).isNotEmpty().noneMatch(cluster.getImage()::isLive);
     long faultEndNanos = scheduler.takeTimestampNanos();
 
@@ -321,7 +317,7 @@ class InFlightRowsTest {
     SimulatedHost failed = findHost(cluster, nodeId);
     switch (failure) {
       case KILL -> cluster.scheduler.schedule(0, () -> failed.stopProcess(false));
-      case DISK_STALL -> findStore(cluster, nodeId).getDisk().stall(DISK_STALL_NANOS);
+      case DISK_STALL -> findStore(cluster, nodeId).getDisk().stall(FAULT_NANOS);
       case PAUSE -> failed.findProcess().pause(FAULT_NANOS);
       case CUT_OFF, ISOLATION -> {
         for (SimulatedHost other : hosts) {

@@ -220,7 +220,13 @@ final class SlowNodeTracker {
         && report.lastNanos - report.firstNanos < FailureTimeouts.SLOWNESS_WHILE_JOINING_NANOS;
   }
 
+  /** A disk has been slow since the start of the reported sync, which precedes the first report. */
   private static boolean isPersistent(Report report) {
-    return report.lastNanos - report.firstNanos >= FailureTimeouts.SLOWNESS_NANOS;
+    long syncNanos =
+        report.message.cause() == SlowCause.DISK
+            ? TimeUnit.MICROSECONDS.toNanos(report.message.delayMicros())
+            : 0;
+    return Math.max(syncNanos, report.lastNanos - report.firstNanos)
+        >= FailureTimeouts.SLOWNESS_NANOS;
   }
 }

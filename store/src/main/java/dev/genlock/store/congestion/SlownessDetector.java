@@ -92,7 +92,10 @@ final class SlownessDetector {
             .toList();
     if (syncNanos.size() == MIN_SLOW_SYNC_INTERVAL_COUNT
         && Collections.min(syncNanos) > SLOW_SYNC_NANOS) {
-      delays.put(SlowCause.DISK, Collections.min(syncNanos));
+      // The samples of a sync that spans all these intervals are its growing age.
+      boolean isStalled =
+          syncNanos.getFirst() > MIN_SLOW_SYNC_INTERVAL_COUNT * SlownessReporter.INTERVAL_NANOS;
+      delays.put(SlowCause.DISK, isStalled ? syncNanos.getFirst() : Collections.min(syncNanos));
     }
     if (isLoopLate && busyIntervalCount >= MIN_BUSY_INTERVAL_COUNT) {
       delays.put(SlowCause.PROCESSOR, loopDelayNanos);

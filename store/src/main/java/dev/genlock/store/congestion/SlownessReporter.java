@@ -22,6 +22,7 @@ public final class SlownessReporter {
   private static final int PROBED_PEER_COUNT = 5;
 
   private static final int TICKS_PER_INTERVAL = 5;
+  static final long INTERVAL_NANOS = TICKS_PER_INTERVAL * ReplicaContext.TICK_NANOS;
   private static final int TICKS_PER_PROBE = 3;
 
   private final EventLoop loop;
