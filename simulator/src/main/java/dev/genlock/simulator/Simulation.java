@@ -62,19 +62,30 @@ public final class Simulation {
   }
 
   /**
-   * Runs one seed on the calling thread.
+   * Runs one seed on the calling thread. A lasting cut postpones the quiet period, so a seed that
+   * passes with one must also pass without it.
    *
    * @param traceOutput receives a line for each fault, frame, roster change and call, if not null
    */
   public static SimulationResult run(long seed, @Nullable Consumer<String> traceOutput) {
     Simulation simulation = new Simulation(seed, traceOutput);
-    simulation.runCluster();
-    History history = new History(0, simulation.operations);
-    return new SimulationResult(
-        seed, simulation.listFailures(history), history, simulation.scheduler.getCounters());
+    SimulationResult result = simulation.runAndCheck(seed, /* allowsLastingCut= */ true);
+    if (simulation.lastingCut == null || !result.failures().isEmpty()) {
+      return result;
+    }
+    Simulation uncut = new Simulation(seed, traceOutput);
+    uncut.scheduler.trace("simulator", () -> "the seed runs again without its lasting cut");
+    SimulationResult uncutResult = uncut.runAndCheck(seed, /* allowsLastingCut= */ false);
+    return uncutResult.failures().isEmpty() ? result : uncutResult;
   }
 
-  private void runCluster() {
+  private SimulationResult runAndCheck(long seed, boolean allowsLastingCut) {
+    runCluster(allowsLastingCut);
+    History history = new History(0, operations);
+    return new SimulationResult(seed, listFailures(history), history, scheduler.getCounters());
+  }
+
+  private void runCluster(boolean allowsLastingCut) {
     RandomGenerator random = scheduler.splitRandom();
     ClusterShape shape = ClusterShape.draw(random);
     ScenarioSettings settings =
@@ -142,7 +153,9 @@ public final class Simulation {
         probes.forEach(probe -> probe.pollHotKeys(scheduler.getNowNanos() + faultNanos));
       }
       long faultEndNanos = scheduler.getNowNanos() + faultNanos;
-      if (shape.batchBytes() >= MIN_LASTING_CUT_BATCH_BYTES && optionalActors.nextBoolean()) {
+      if (allowsLastingCut
+          && shape.batchBytes() >= MIN_LASTING_CUT_BATCH_BYTES
+          && optionalActors.nextBoolean()) {
         LastingCut cut = new LastingCut(cluster, optionalActors, faultNanos, RECOVERY_NANOS);
         lastingCut = cut;
         faultEndNanos = cut.getEndNanos();

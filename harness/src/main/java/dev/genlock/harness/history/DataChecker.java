@@ -117,10 +117,21 @@ final class DataChecker {
                       case Push push -> push.source().name().equals(load.source().name());
                       case Correction correction ->
                           correction.source().name().equals(load.source().name());
+                      case Lookup lookup -> hasStoredRow(lookup.rows(), load.source().name());
+                      case Scan scan -> hasStoredRow(scan.rows(), load.source().name());
                       default -> false;
                     })) {
       listFedGenerations(load.source()).forEach(fed -> getRetention(fed).addFirstLoad(load));
     }
+  }
+
+  /** A read proves a write that was never acknowledged. */
+  private boolean hasStoredRow(List<RowRead> rows, String sourceName) {
+    return rows.stream()
+        .anyMatch(
+            row ->
+                row.status() != FeatureStatus.NOT_FOUND
+                    && oracle.getSource(row.view(), row.generation()).name().equals(sourceName));
   }
 
   /** A snapshot from before an earlier retention's floor would lack the writes that had expired. */

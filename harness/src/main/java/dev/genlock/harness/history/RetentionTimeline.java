@@ -30,8 +30,7 @@ final class RetentionTimeline {
   void addFirstLoad(DataCall.Replace load) {
     for (int index = firstFloorIndex + 1; index < changes.size(); index++) {
       long changeNanos = changes.get(index).invokeNanos();
-      if (changeNanos < load.stagedNanos()
-          && load.asOfMicros() < getFloorMicros(index - 1, changeNanos / 1000 - errorMicros)) {
+      if (changeNanos < load.stagedNanos() && load.asOfMicros() < getKeptFloorMicros(index)) {
         firstFloorIndex = index;
       }
     }
@@ -109,14 +108,20 @@ final class RetentionTimeline {
   long getLengthenedFloorMicros(long timeNanos) {
     long floorMicros = Long.MIN_VALUE;
     for (int index = firstFloorIndex + 1; index < changes.size(); index++) {
-      long changeMicros = changes.get(index).invokeNanos() / 1000 - errorMicros;
-      long previousFloorMicros = getFloorMicros(index - 1, changeMicros);
-      if (changes.get(index).completeNanos() < timeNanos
-          && getFloorMicros(index, changeMicros) < previousFloorMicros) {
-        floorMicros = Math.max(floorMicros, previousFloorMicros);
+      if (changes.get(index).completeNanos() < timeNanos) {
+        floorMicros = Math.max(floorMicros, getKeptFloorMicros(index));
       }
     }
     return floorMicros;
+  }
+
+  /** Returns a lower bound of the floor that a change keeps, if it lengthens the retention. */
+  private long getKeptFloorMicros(int changeIndex) {
+    long changeMicros = changes.get(changeIndex).invokeNanos() / 1000 - errorMicros;
+    long previousFloorMicros = getFloorMicros(changeIndex - 1, changeMicros);
+    return getFloorMicros(changeIndex, changeMicros) < previousFloorMicros
+        ? previousFloorMicros
+        : Long.MIN_VALUE;
   }
 
   private long getFloorMicros(int changeIndex, long clusterTimeMicros) {

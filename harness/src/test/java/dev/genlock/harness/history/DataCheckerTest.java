@@ -384,6 +384,17 @@ class DataCheckerTest {
     assertThat(HistoryFile.read(path).operations()).isEqualTo(operations);
   }
 
+  @Test
+  void firstLoadMayPrecedeAnEarlierRetentionOnlyIfNoWriteWasSeen() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    add(10, 11, new Push(SOURCE, List.of(createRow(10)), 0), ErrorCode.OUTCOME_UNKNOWN);
+    add(50, 51, new SetRetention(SOURCE, null), null);
+    load(60, 61, 1, 5);
+
+    assertThat(checkWithRead(12, NO_ROW)).isEmpty();
+    assertThat(checkWithRead(12, createRow(10))).containsExactly(Promise.DATA_VERSION);
+  }
+
   private List<Promise> check() {
     List<Promise> promises = new ArrayList<>();
     new DataChecker(
