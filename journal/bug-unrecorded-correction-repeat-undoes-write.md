@@ -15,5 +15,6 @@ The tester's script does that, and passes only once it uses the key that the err
 **Rejected.** A creation time in generated keys, which leaves a window as long as the permitted age plus the clock error.
 
 **Test.** `FailedCorrectionTest.repeatOfAnUnrecordedCorrectionWithItsGeneratedKeyIsRefused` and `repeatOfARecordedCorrectionWithItsGeneratedKeyIsSent`; in Python, `test_repeat_with_the_key_of_the_error_keeps_later_writes`.
+`FailedCorrectionTest.unmarkedRepeatOfAnUnrecordedCorrectionIsNotSent` shows the repeat without the prefix, and is expected to fail.
 
 **Cost.** The repeat of an unrecorded attempt is refused even if nothing was written in between.

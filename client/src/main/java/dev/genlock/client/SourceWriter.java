@@ -12,6 +12,7 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.CreatedTimeReply;
+import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.admin.RepeatKeys;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class SourceWriter {
   /** The result of a part of a correction, and the epoch that its other parts state. */
   public record CorrectionPart(WriteResult result, long correctionEpoch) {}
+
+  /** {@code pendingCreatedTime} is null if {@code block} has all its created times. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record EncodedRows(byte[] block, @Nullable CompletableFuture<Long> pendingCreatedTime) {}
 
   private final GenlockClient client;
   private final ClientContext context;
@@ -96,6 +101,7 @@ public final class SourceWriter {
   /** Like {@link #write(List, AdminOptions)}, for any kind of write but a correction. */
   public WriteResult write(
       List<? extends Map<String, ?>> rows, WriteMode mode, AdminOptions options) {
+    IdempotencyKeySyntax.checkKey(options.idempotencyKey());
     if (options.dryRun()) {
       validate(rows);
       return new WriteResult(rows.size(), 0);
@@ -132,9 +138,14 @@ public final class SourceWriter {
   CompletableFuture<WriteResult> submitRows(
       List<? extends Map<String, ?>> rows, WriteMode mode, boolean waitForSpace) {
     int rowCount = rows.size();
-    return dispatcher
-        .submit(source.keyspaceId(), encodeRows(rows), mode, waitForSpace)
+    return submitBlock(encodeRows(rows), mode, waitForSpace)
         .thenApply(result -> result.includeDroppedRows(rowCount));
+  }
+
+  private CompletableFuture<WriteResult> submitBlock(
+      EncodedRows rows, WriteMode mode, boolean waitForSpace) {
+    return dispatcher.submit(
+        source.keyspaceId(), rows.block, mode, waitForSpace, rows.pendingCreatedTime);
   }
 
   /**
@@ -226,6 +237,7 @@ public final class SourceWriter {
   /** Returns the created time and the epoch that all attempts of a correction's part share. */
   private CreatedTimeReply recordPart(
       byte[] rowBlock, int rowCount, AdminOptions options, long statedEpoch, boolean sendsRows) {
+    IdempotencyKeySyntax.checkCorrectionKey(options.idempotencyKey());
     long epoch = statedEpoch;
     if (statedEpoch != 0) {
       context.await(
@@ -307,12 +319,12 @@ public final class SourceWriter {
     return ClientContext.catchFailure(
         () -> {
           WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch);
-          byte[] block = encodeRows(rows);
+          EncodedRows block = encodeRows(rows);
           int rowCount = rows.size();
           return client
               .getCorrectionRecorder()
               .recordPart(source, correctionEpoch, rowCount, AdminOptions.DEFAULT)
-              .thenCompose(recorded -> dispatcher.submit(source.keyspaceId(), block, mode, false))
+              .thenCompose(recorded -> submitBlock(block, mode, false))
               .thenApply(result -> result.includeDroppedRows(rowCount));
         });
   }
@@ -322,6 +334,7 @@ public final class SourceWriter {
    * writes nothing. A caller that splits a write does so for all its parts first.
    */
   public void recordKey(List<? extends Map<String, ?>> rows, AdminOptions options) {
+    IdempotencyKeySyntax.checkKey(options.idempotencyKey());
     if (!rows.stream().allMatch(SourceWriter::hasCreatedTime)) {
       recordAttempt(rows, ClientRequest.WriteKind.PUSH, options.idempotencyKey(), options.caller());
     }
@@ -334,14 +347,18 @@ public final class SourceWriter {
 
   /**
    * Returns a created time for {@link #encodeRows(List, long)}, later than all this client has
-   * used. The rows of a block share it, so {@code rowCount} has no effect.
+   * used. The rows of a block share it, so {@code rowCount} has no effect. After a suspension or a
+   * step of the wall clock, it waits for a node's reply.
    */
   public long reserveCreatedTimes(int rowCount) {
-    return context.clock.reserveCreatedTime();
+    return context.reserveCreatedTime();
   }
 
-  byte[] encodeRows(List<? extends Map<String, ?>> rows) {
-    return encodeRows(rows, reserveCreatedTimes(rows.size()));
+  private EncodedRows encodeRows(List<? extends Map<String, ?>> rows) {
+    CompletableFuture<Long> createdTime = context.reserveCreatedTimeAsync();
+    return createdTime.isDone() && !createdTime.isCompletedExceptionally()
+        ? new EncodedRows(encodeRows(rows, createdTime.join()), null)
+        : new EncodedRows(encodeRows(rows, WriteDispatcher.PENDING_CREATED_MICROS), createdTime);
   }
 
   /** Returns the created time of the first attempt. */

@@ -50,7 +50,7 @@ final class WriteRecorder {
             source.number(),
             computeHash(key),
             computeHash(key, new byte[] {(byte) kind.getWireNumber()}, rowBlock),
-            context.clock.reserveCreatedTime(),
+            context.reserveCreatedTime(),
             correctionEpoch);
     try {
       return recordInLedger(request, source.id(), caller);

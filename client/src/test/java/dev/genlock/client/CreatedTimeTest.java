@@ -15,9 +15,11 @@ import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -41,6 +43,16 @@ class CreatedTimeTest extends ClientFixture {
     return RowHeader.getCreatedTimeMicros(row.getBuffer(), row.getRowOffset()) - startMicros;
   }
 
+  private List<Long> listSavedCreatedTimes() {
+    List<Long> createdTimes = new ArrayList<>();
+    for (ClientRequest.Write write : getNode("a").savedWrites) {
+      for (RowBlockReader row = new RowBlockReader(write.rows()); row.next(); ) {
+        createdTimes.add(RowHeader.getCreatedTimeMicros(row.getBuffer(), row.getRowOffset()));
+      }
+    }
+    return createdTimes;
+  }
+
   @Test
   void rowCountsDoNotAdvanceTheCreatedTime() {
     SourceWriter writer = openWriter();
@@ -54,7 +66,74 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("resumed-client-backdates-created-time")
+  void suspensionDoesNotDateBlockingWritesInThePast() {
+    SourceWriter writer = openWriter();
+    loop.afterExternalSubmit = () -> loop.runForMillis(600);
+
+    loop.suspendForMillis(4000);
+    long startMicros = loop.getTrueTimeMicros();
+    writer.write(List.of(createRow(7, 1)), AdminOptions.DEFAULT);
+
+    assertThat(listSavedCreatedTimes()).singleElement().matches(micros -> micros >= startMicros);
+  }
+
+  @Test
+  void replyFromBeforeASuspensionDoesNotDateRows() {
+    cluster.nodes.values().forEach(node -> node.pongDelayMillis = 400);
+    SourceWriter writer = openWriter();
+    loop.runForMillis(700);
+
+    loop.suspendForMillis(4000);
+
+    assertThat(measureLeadMicros(writer)).isNotNegative();
+  }
+
+  @Test
+  void wallClockStepDoesNotDateRowsInTheFuture() {
+    SourceWriter writer = openWriter();
+
+    loop.wallClockErrorMicros = 4_000_000;
+    awaitResult(writer.writeAsync(List.of(createRow(7, 1))));
+
+    assertThat(listSavedCreatedTimes().get(0)).isLessThanOrEqualTo(loop.getTrueTimeMicros());
+  }
+
+  @Test
+  void writesAfterASuspensionKeepTheirOrderAndStatedCreatedTimes() {
+    SourceWriter writer = openWriter();
+    Map<String, Object> datedRow = new HashMap<>(createRow(7, 3));
+    datedRow.put("_created_time", Instant.EPOCH);
+
+    loop.suspendForMillis(4000);
+    long startMicros = loop.getTrueTimeMicros();
+    awaitResult(
+        CompletableFuture.allOf(
+            writer.writeAsync(List.of(datedRow, createRow(7, 2))),
+            writer.writeAsync(List.of(createRow(7, 1)))));
+    awaitResult(writer.writeAsync(List.of(createRow(7, 0))));
+
+    List<Long> createdTimes = listSavedCreatedTimes();
+    assertThat(createdTimes).hasSize(4).startsWith(0L).isSorted().doesNotHaveDuplicates();
+    assertThat(createdTimes.get(1)).isGreaterThanOrEqualTo(startMicros);
+  }
+
+  @Test
+  void writesAfterASuspensionFailUnsentIfNoNodeReplies() {
+    SourceWriter writer = openWriter();
+    cluster.nodes.values().forEach(FakeNode::kill);
+    loop.suspendForMillis(4000);
+    loop.afterExternalSubmit = () -> loop.runForMillis(31_000);
+
+    awaitFailure(writer.writeAsync(List.of(createRow(7, 1))), ErrorCode.UNAVAILABLE);
+    assertThatThrownBy(() -> writer.write(List.of(createRow(7, 1)), AdminOptions.DEFAULT))
+        .hasMessageContaining("cluster time");
+
+    cluster.nodes.values().forEach(node -> node.dead = false);
+    loop.runForMillis(10_000);
+    assertThat(getNode("a").savedWrites).isEmpty();
+  }
+
+  @Test
   void suspensionDoesNotDateRowsInThePast() {
     SourceWriter writer = openWriter();
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailedCorrectionTest extends ClientFixture {
   private static final long CORRECTION_EPOCH = 10;
@@ -89,6 +90,36 @@ class FailedCorrectionTest extends ClientFixture {
     SourceWriter writer = openWriter(clusterVersion);
     isRegistryDown = true;
     AdminOptions repeat = failCorrection(writer);
+
+    assertThatThrownBy(() -> writer.overwrite(ROWS, repeat))
+        .hasMessageContaining("new idempotency key");
+    assertThat(getNode("a").savedWrites).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("unrecorded-correction-repeat-undoes-write")
+  void unmarkedRepeatOfAnUnrecordedCorrectionIsNotSent() {
+    SourceWriter writer = openWriter(ClusterVersion.RELEASE_0_3);
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("repair");
+    isRegistryDown = true;
+    assertThatThrownBy(() -> writer.overwrite(ROWS, options)).isInstanceOf(GenlockException.class);
+    isRegistryDown = false;
+    SourceWriter otherWriter = openWriter(ClusterVersion.RELEASE_0_3);
+    otherWriter.write(ROWS);
+
+    Throwable refusal = catchThrowable(() -> otherWriter.overwrite(ROWS, options));
+
+    assertThat(getNode("a").savedWrites).hasSize(1);
+    assertThat(refusal).hasMessageContaining("new idempotency key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.RELEASE_0_3 - 1, ClusterVersion.RELEASE_0_3})
+  void repeatIsRefusedAfterTheReplyCacheHasEvictedItsKey(int clusterVersion) {
+    SourceWriter writer = openWriter(clusterVersion);
+    isPrimaryDown = true;
+    AdminOptions repeat = failCorrection(writer);
+    repliesByKey.clear();
 
     assertThatThrownBy(() -> writer.overwrite(ROWS, repeat))
         .hasMessageContaining("new idempotency key");

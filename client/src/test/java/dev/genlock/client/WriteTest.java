@@ -317,7 +317,7 @@ class WriteTest extends ClientFixture {
   @Test
   void doesNotFailACallForTheRowsOfAnother() {
     SourceWriter writer = openWriter();
-    byte[] invalidBlock = writer.encodeRows(createRows(1));
+    byte[] invalidBlock = writer.encodeRows(createRows(1), writer.reserveCreatedTimes(1));
     LittleEndian.putInt(invalidBlock, 0, 999);
     cluster.script =
         body ->
@@ -355,7 +355,7 @@ class WriteTest extends ClientFixture {
   void refusesWritesWhileItsBufferIsFull() {
     SourceWriter writer = openWriter();
     getNode("a").silent = true;
-    byte[] block = writer.encodeRows(createRows(25_000));
+    byte[] block = writer.encodeRows(createRows(25_000), writer.reserveCreatedTimes(1));
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     for (long total = 0; total <= WriteBuffer.MAX_BYTES; total += block.length) {
       writes.add(

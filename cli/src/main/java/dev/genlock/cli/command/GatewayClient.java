@@ -3,6 +3,7 @@ package dev.genlock.cli.command;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,6 +73,7 @@ public final class GatewayClient {
     Map<String, String> headers = new HashMap<>();
     headers.put("Genlock-Caller", encode(System.getProperty("user.name")));
     if (idempotencyKey != null) {
+      IdempotencyKeySyntax.checkCorrectionKey(idempotencyKey);
       headers.put("Idempotency-Key", idempotencyKey);
     }
     return send("POST", path, Output.MAPPER.writeValueAsBytes(body), headers);

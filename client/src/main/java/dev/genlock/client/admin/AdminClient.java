@@ -5,6 +5,7 @@ import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.client.topology.RequestRetrier;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
@@ -16,6 +17,7 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.GarbageReply;
+import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.admin.WriterReply;
@@ -98,6 +100,11 @@ public final class AdminClient {
    * idempotency key unless {@code options} has one. At the deadline it fails with OUTCOME_UNKNOWN.
    */
   public <R> CompletableFuture<R> callAdminAsync(AdminRequest<R> request, AdminOptions options) {
+    try {
+      IdempotencyKeySyntax.checkKey(options.idempotencyKey());
+    } catch (GenlockException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     boolean query = request instanceof AdminRequest.Query;
     boolean checkpoint = request instanceof AdminRequest.CheckpointWriter;
     return retrier.send(

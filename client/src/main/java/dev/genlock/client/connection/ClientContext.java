@@ -93,6 +93,50 @@ public final class ClientContext {
     return "%016x%016x".formatted(random.nextLong(), random.nextLong());
   }
 
+  /**
+   * Completes with a created time that is later than those of all earlier calls. After a suspension
+   * or a step of the wall clock, that takes a node's reply within the write timeout.
+   */
+  public CompletableFuture<Long> reserveCreatedTimeAsync() {
+    CompletableFuture<Long> reservation = clock.reserveCreatedTime();
+    if (reservation.isDone()) {
+      return reservation;
+    }
+    CompletableFuture<Long> result =
+        submit(
+            ErrorCode.UNAVAILABLE,
+            future -> {
+              CompletableFuture<Void> unused = reservation.thenAccept(future::complete);
+              loop.schedule(
+                  options.writeTimeout().toNanos(),
+                  () -> {
+                    if (!future.isDone()) {
+                      future.completeExceptionally(createUnknownTimeError());
+                    }
+                  });
+            });
+    cancelWhenDone(reservation, result);
+    return result;
+  }
+
+  /** Waits for {@link #reserveCreatedTimeAsync}. On the loop it throws UNAVAILABLE instead. */
+  public long reserveCreatedTime() {
+    CompletableFuture<Long> createdTime = reserveCreatedTimeAsync();
+    if (createdTime.isDone() && !createdTime.isCompletedExceptionally()) {
+      return createdTime.join();
+    }
+    if (loop.isCurrentThread()) {
+      throw createUnknownTimeError();
+    }
+    return await(() -> createdTime);
+  }
+
+  private static GenlockException createUnknownTimeError() {
+    return new GenlockException(
+        ErrorCode.UNAVAILABLE,
+        "no store node has reported cluster time since this machine was suspended or its wall clock stepped; retry the write");
+  }
+
   /** Returns a delay that doubles with {@code failureCount}, with 50% jitter. Loop only. */
   public long computeBackoffNanos(int failureCount, long firstNanos, long maxNanos) {
     long limitNanos = Math.min(maxNanos, firstNanos << Math.min(failureCount, 20));

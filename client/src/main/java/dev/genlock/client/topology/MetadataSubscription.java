@@ -1,5 +1,6 @@
 package dev.genlock.client.topology;
 
+import dev.genlock.client.connection.ClientClock;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
@@ -180,7 +181,7 @@ public final class MetadataSubscription {
   }
 
   private void sendPing(NodeLink target, boolean first) {
-    long sentNanos = context.loop.getNanoTime();
+    ClientClock.Reading sent = context.clock.readLocalClocks();
     send(
         new ClientRequest.Ping(),
         PING_TIMEOUT_NANOS,
@@ -188,7 +189,7 @@ public final class MetadataSubscription {
         pong -> {
           metadataEpoch = Math.max(metadataEpoch, pong.epoch());
           context.observeEpoch(pong.epoch());
-          context.clock.observeReply(pong.clusterTimeMicros(), sentNanos);
+          context.clock.observeReply(pong.clusterTimeMicros(), sent);
           if (pong.updateEpoch() > updateEpoch) {
             subscribe(target);
             return;

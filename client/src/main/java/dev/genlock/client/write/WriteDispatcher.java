@@ -9,6 +9,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the write calls in flight: it splits their rows by shard, queues them in {@link
@@ -32,6 +34,9 @@ import java.util.concurrent.CompletableFuture;
  * noted.
  */
 public final class WriteDispatcher {
+  /** Marks the rows whose created time is not yet known. No timestamp has this value. */
+  public static final long PENDING_CREATED_MICROS = Long.MIN_VALUE;
+
   private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
   private static final long STALL_NANOS = 500_000_000L;
 
@@ -146,6 +151,19 @@ public final class WriteDispatcher {
    */
   public CompletableFuture<WriteResult> submit(
       int keyspaceId, byte[] block, WriteMode mode, boolean waitForSpace) {
+    return submit(keyspaceId, block, mode, waitForSpace, null);
+  }
+
+  /**
+   * Starts a write that is sent once {@code createdTime}, unless null, has replaced each {@link
+   * #PENDING_CREATED_MICROS} in {@code block}. Thread-safe.
+   */
+  public CompletableFuture<WriteResult> submit(
+      int keyspaceId,
+      byte[] block,
+      WriteMode mode,
+      boolean waitForSpace,
+      @Nullable CompletableFuture<Long> createdTime) {
     int rowCount = validateBlock(block, "event time");
     if (rowCount == 0) {
       return CompletableFuture.completedFuture(new WriteResult(0, 0));
@@ -174,7 +192,11 @@ public final class WriteDispatcher {
               Call call = new Call(future, topology.getShardMap(keyspaceId), mode, deadlineNanos);
               call.rowCount = rowCount;
               calls.add(call);
-              enqueueRows(call, new RowBlockReader(block));
+              if (createdTime == null) {
+                enqueueRows(call, new RowBlockReader(block));
+              } else {
+                enqueueWhenDated(call, block, createdTime);
+              }
               scheduleSweep();
             });
     // The space is free before the caller learns the result, so that its next write finds it.
@@ -236,6 +258,30 @@ public final class WriteDispatcher {
             "the write was not sent, because shard "
                 + shardId
                 + " saves fewer rows than are written to it");
+      }
+    }
+  }
+
+  private void enqueueWhenDated(Call call, byte[] block, CompletableFuture<Long> createdTime) {
+    CompletableFuture<Long> unused =
+        createdTime.whenCompleteAsync(
+            (createdMicros, error) -> {
+              if (error instanceof GenlockException failure) {
+                failCall(call, failure);
+              } else if (!call.future.isDone()) {
+                setPendingCreatedTimes(block, createdMicros);
+                enqueueRows(call, new RowBlockReader(block));
+                scheduleSweep();
+              }
+            },
+            context.loop::execute);
+  }
+
+  private static void setPendingCreatedTimes(byte[] block, long createdMicros) {
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+      if (RowHeader.getCreatedTimeMicros(block, row.getRowOffset()) == PENDING_CREATED_MICROS) {
+        LittleEndian.putLong(
+            block, row.getRowOffset() + RowHeader.CREATED_TIME_OFFSET, createdMicros);
       }
     }
   }

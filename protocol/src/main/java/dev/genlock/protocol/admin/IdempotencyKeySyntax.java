@@ -1,0 +1,40 @@
+package dev.genlock.protocol.admin;
+
+import dev.genlock.core.error.GenlockException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restricts idempotency keys to those that every interface transmits unchanged. A repeat whose key
+ * a header has trimmed or recoded would take effect again.
+ */
+public final class IdempotencyKeySyntax {
+  private IdempotencyKeySyntax() {}
+
+  /** Throws INVALID_ARGUMENT unless {@code key} is null or valid. */
+  public static void checkKey(@Nullable String key) {
+    if (key == null) {
+      return;
+    }
+    if (key.isEmpty() || !key.equals(key.trim()) || key.chars().anyMatch(c -> c < ' ' || c > '~')) {
+      throw createError(
+          key, "expected printable ASCII characters without a leading or trailing space");
+    }
+    if (RepeatKeys.isRepeat(key)) {
+      throw createError(
+          key,
+          "only the repeat of a correction has the prefix "
+              + RepeatKeys.PREFIX
+              + ", and any other call repeats its key unchanged");
+    }
+  }
+
+  /** Like {@link #checkKey}, but {@code key} may be marked as a repeat. */
+  public static void checkCorrectionKey(@Nullable String key) {
+    checkKey(key == null ? null : RepeatKeys.getOriginalKey(key));
+  }
+
+  private static GenlockException createError(String key, String reason) {
+    return GenlockException.invalidArgument(
+        "invalid idempotency key " + GenlockException.formatValue(key) + ": " + reason);
+  }
+}
