@@ -24,4 +24,4 @@ On real processes at 50 Mbit/s, a drain had taken 42 s instead of 21 s, beside t
 **Cost.** One peer message. On a slow link, a lost import is repeated later.
 
 **Open.** `reshardOfALargeLoadEndsWithinAMinute` is still expected to fail. In that minute 32 MB of rows must be sent to new primaries and replicated twice, which is 88 MB, beside 13 MB of writes and 12 MB of reads.
-That is 94% of the four links, which a copy that yields to writes cannot reach. It would need imports without their derived columns.
+That is 94% of the four links, which a copy that yields to writes cannot reach. It would need imports without their derived columns. That is speed work: no promise bounds the duration of a copy.

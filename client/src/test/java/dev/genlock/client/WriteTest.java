@@ -90,6 +90,23 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void loadSendsOneMessageToEachShardBeforeTheFirstReply() {
+    SourceWriter writer = openWriter();
+    getNode("a").replyDelayMillis = 400;
+
+    CompletableFuture<Void> load =
+        writer.writeAsync(createRows(60_000), ClientRequest.WriteKind.LOAD);
+    loop.runForMillis(300);
+
+    assertThat(getNode("a").savedWrites)
+        .extracting(ClientRequest.Write::shardId)
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+    awaitResult(load);
+    assertThat(listSavedKeys("a")).hasSize(60_000);
+  }
+
+  @Test
   void splitsALargeCallIntoBoundedMessagesPerShard() {
     awaitResult(openWriter().writeAsync(createRows(30_000)));
 

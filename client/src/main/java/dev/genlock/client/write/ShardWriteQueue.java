@@ -61,8 +61,7 @@ public final class ShardWriteQueue {
       Topology topology,
       WriteDispatcher dispatcher) {
     this.key = key;
-    window =
-        new WriteWindow(key.mode().kind() == ClientRequest.WriteKind.REPLACE, key.isCostlyLoad());
+    window = new WriteWindow(key.mode(), key.isCostlyLoad());
     this.shard = shard;
     this.context = context;
     this.topology = topology;

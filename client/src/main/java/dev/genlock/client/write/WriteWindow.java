@@ -1,5 +1,7 @@
 package dev.genlock.client.write;
 
+import dev.genlock.protocol.serving.ClientRequest;
+
 /**
  * Limits the unacknowledged bytes of one {@link ShardWriteQueue} to what its shard saves in 2 s.
  * The other rows wait in the client, where they neither fill the link nor time out and get sent
@@ -40,10 +42,12 @@ final class WriteWindow {
   /** A message in flight, with the shard queue's saved bytes at the time that it was sent. */
   record InFlightMessage(int byteCount, long sentNanos, long savedBytesBefore) {}
 
-  WriteWindow(boolean isReplaceLoad, boolean isCostlyLoad) {
+  WriteWindow(WriteMode mode, boolean isCostlyLoad) {
     this.isCostlyLoad = isCostlyLoad;
-    maxBytes = isReplaceLoad ? MAX_LOAD_BYTES : MAX_STREAM_BYTES;
-    limitBytes = isCostlyLoad ? INITIAL_COSTLY_BYTES : maxBytes;
+    maxBytes = mode.kind() == ClientRequest.WriteKind.REPLACE ? MAX_LOAD_BYTES : MAX_STREAM_BYTES;
+    // A load fills the windows of all shards before any reply has measured the link.
+    int initialBytes = mode.isBulk() ? MIN_BYTES : maxBytes;
+    limitBytes = isCostlyLoad ? INITIAL_COSTLY_BYTES : initialBytes;
   }
 
   int getMaxMessageBytes() {
