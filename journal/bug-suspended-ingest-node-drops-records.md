@@ -10,4 +10,4 @@
 
 **Test.** `RecordDecoderTest.currentTimeWaitsForAClusterTimeThatMissedASuspension`, and the tester's script.
 
-**Cost.** If the node's wall clock is ahead, a future-dated record can stall it by up to that error, and the source lags.
+**Cost.** It caused [fast-wall-clock-stalls-ingestion](bug-fast-wall-clock-stalls-ingestion.md).

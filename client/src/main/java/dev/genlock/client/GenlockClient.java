@@ -134,6 +134,14 @@ public final class GenlockClient implements AutoCloseable {
     return context.clock.getClusterTimeMicros();
   }
 
+  /**
+   * Like {@link #getClusterTimeMicros}, plus any suspension of the machine that the wall clock
+   * suggests since a node's last reply.
+   */
+  public long getMaxClusterTimeMicros() {
+    return context.clock.getMaxClusterTimeMicros();
+  }
+
   /** Returns the least error of the wall clock against cluster time, positive if it is ahead. */
   public long getClockSkewMicros() {
     return context.clock.getSkewMicros();

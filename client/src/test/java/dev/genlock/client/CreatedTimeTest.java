@@ -157,6 +157,18 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
+  void wallClockJumpRaisesTheMaxClusterTimeOnlyUntilTheNextReply() {
+    connect();
+
+    loop.wallClockErrorMicros = 3_600_000_000L;
+    assertThat(client.getMaxClusterTimeMicros() - client.getClusterTimeMicros())
+        .isEqualTo(3_600_000_000L);
+
+    loop.runForMillis(600);
+    assertThat(client.getMaxClusterTimeMicros()).isEqualTo(client.getClusterTimeMicros());
+  }
+
+  @Test
   void slowLinkDoesNotDateRowsInThePast() {
     cluster.nodes.values().forEach(node -> node.pongDelayMillis = 600);
     SourceWriter writer = openWriter();

@@ -89,6 +89,24 @@ public final class ClientClock {
         + (current == null ? initialOffsetMicros : current.lowerMicros());
   }
 
+  /**
+   * Like {@link #getClusterTimeMicros}, but takes a new forward jump of the wall clock for a
+   * suspension.
+   */
+  public long getMaxClusterTimeMicros() {
+    Offset current = offset;
+    Reading now = readLocalClocks();
+    return current == null
+        ? now.wallMicros()
+        : now.monotonicMicros()
+            + current.lowerMicros()
+            + Math.max(0, computeJumpMicros(current, now));
+  }
+
+  private static long computeJumpMicros(Offset bounds, Reading now) {
+    return now.getWallOffsetMicros() - bounds.sent().getWallOffsetMicros();
+  }
+
   /** Returns the distance of the wall clock from the bounds, positive if it is ahead. */
   public long getSkewMicros() {
     Offset current = offset;
@@ -127,8 +145,7 @@ public final class ClientClock {
     Reading now = readLocalClocks();
     long nowMicros = now.wallMicros();
     if (current != null) {
-      if (now.getWallOffsetMicros() - current.sent().getWallOffsetMicros()
-          > MAX_CLOCK_SKEW_MICROS) {
+      if (computeJumpMicros(current, now) > MAX_CLOCK_SKEW_MICROS) {
         return null;
       }
       if (Math.abs(computeSkewMicros(current, now)) > MAX_CLOCK_SKEW_MICROS) {

@@ -148,7 +148,7 @@ public final class KafkaIngester implements AutoCloseable {
     watermarks = new WatermarkTracker(session.getResumeWatermark());
     recordClock =
         new RecordClock(
-            client::getClusterTimeMicros, () -> Timestamps.toMicros(Instant.now()), () -> stopping);
+            client::getClusterTimeMicros, client::getMaxClusterTimeMicros, () -> stopping);
     decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry, recordClock);
     deleteOrder =
         new DeleteOrderTracker(

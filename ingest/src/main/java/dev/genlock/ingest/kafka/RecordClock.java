@@ -10,9 +10,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives the cluster time by which a record's time is judged. After a suspension of the machine that
- * is only a lower bound, so a time is too far ahead only if the wall clock agrees.
+ * is only a lower bound, so a time is too far ahead only if {@code maxClusterClock}, which counts
+ * the suspension, agrees.
  */
-record RecordClock(LongSupplier clusterClock, LongSupplier wallClock, BooleanSupplier isStopping) {
+record RecordClock(
+    LongSupplier clusterClock, LongSupplier maxClusterClock, BooleanSupplier isStopping) {
   private static final Logger LOG = LoggerFactory.getLogger(RecordClock.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -21,7 +23,7 @@ record RecordClock(LongSupplier clusterClock, LongSupplier wallClock, BooleanSup
     while (true) {
       long clusterMicros = clusterClock.getAsLong();
       if (timeMicros <= RecordDecoder.computeMaxTimeMicros(clusterMicros)
-          || timeMicros > RecordDecoder.computeMaxTimeMicros(wallClock.getAsLong())) {
+          || timeMicros > RecordDecoder.computeMaxTimeMicros(maxClusterClock.getAsLong())) {
         return clusterMicros;
       } else if (isStopping.getAsBoolean()) {
         throw new CancellationException("the node stopped while a record waited for cluster time");
