@@ -42,12 +42,21 @@ final class RowSpool implements AutoCloseable {
   private final Map<Integer, Integer> versionIdsBySourceId = new TreeMap<>();
   private final Map<Path, Integer> blockCounts = new HashMap<>();
   private final Set<Integer> incompleteShardIds;
+  private final Map<Integer, Long> recoveryEpochsByShardId;
   private final Map<Integer, SourceGeneration> sources;
 
-  /** The shards {@code incompleteShardIds} may lack acknowledged writes, and so a whole version. */
-  RowSpool(Path parent, Map<Integer, SourceGeneration> sources, List<Integer> incompleteShardIds)
+  /**
+   * The shards {@code incompleteShardIds} may lack acknowledged writes, and so a whole version. A
+   * shard in {@code recoveryEpochsByShardId} may lack one that precedes its forced recovery.
+   */
+  RowSpool(
+      Path parent,
+      Map<Integer, SourceGeneration> sources,
+      List<Integer> incompleteShardIds,
+      Map<Integer, Long> recoveryEpochsByShardId)
       throws IOException {
     this.sources = sources;
+    this.recoveryEpochsByShardId = recoveryEpochsByShardId;
     this.incompleteShardIds = Set.copyOf(incompleteShardIds);
     directory = Files.createDirectory(parent.resolve("spool"));
   }
@@ -58,6 +67,8 @@ final class RowSpool implements AutoCloseable {
   }
 
   void addShard(ShardState shard) {
+    boolean isIncomplete = incompleteShardIds.contains(shard.getShardId());
+    long recoveryEpoch = recoveryEpochsByShardId.getOrDefault(shard.getShardId(), 0L);
     for (ShardTable table : shard.getSources()) {
       int sourceId = table.getId();
       versionIdsBySourceId.merge(sourceId, table.getVersionId(), Math::max);
@@ -66,10 +77,11 @@ final class RowSpool implements AutoCloseable {
         addVersion(shard, sourceId, table.getStagedVersionId());
       }
       SourceGeneration source = sources.get(sourceId);
-      if (source != null && incompleteShardIds.contains(shard.getShardId())) {
+      if (source != null && (isIncomplete || recoveryEpoch > 0)) {
         versionIdsBySourceId.merge(sourceId, source.getServedVersion().tableId(), Math::max);
         source.dataVersions().stream()
             .filter(version -> version.tableId() > table.getVersionId())
+            .filter(version -> isIncomplete || version.mayPrecedeRecovery(recoveryEpoch))
             .forEach(version -> addMissedVersion(shard, source, table, version));
       }
     }

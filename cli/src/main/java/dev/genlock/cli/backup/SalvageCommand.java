@@ -127,7 +127,12 @@ public final class SalvageCommand implements Callable<Integer> {
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     SalvagedCatalog.Export export;
     List<BackupIndex.Source> sources = new ArrayList<>();
-    try (RowSpool spool = new RowSpool(outputDirectory, image.sources(), incompleteShardIds)) {
+    try (RowSpool spool =
+        new RowSpool(
+            outputDirectory,
+            image.sources(),
+            incompleteShardIds,
+            StoreDirectories.getRecoveryEpochs(image))) {
       stores.readShards(image, spool.getDirectory(), spool::addShard);
       export =
           catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds, Instant.now());

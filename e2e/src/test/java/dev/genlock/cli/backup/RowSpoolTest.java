@@ -52,9 +52,22 @@ class RowSpoolTest {
   }
 
   @Test
+  void recoveredShardKeepsItsRowsBeforeItsMergeHasEnded() throws IOException {
+    DataVersion missed = new DataVersion(2, 3, 30, DataVersion.State.SERVED, 7, 0);
+    assertThat(listSavedEventTimes(missed, List.of(), Map.of(2, 8L)))
+        .containsExactlyInAnyOrder(5L, 15L, 40L);
+  }
+
+  @Test
+  void recoveredShardOmitsTheRowsThatALaterLoadReplaces() throws IOException {
+    DataVersion later = new DataVersion(2, 3, 30, DataVersion.State.SWITCHING, 9, 0);
+    assertThat(listSavedEventTimes(later, List.of(), Map.of(2, 8L))).containsExactly(5L);
+  }
+
+  @Test
   void rollbackThatEveryShardMissedIsApplied() throws IOException {
     DataVersion restored = new DataVersion(0, 3, 10, DataVersion.State.SERVED, 0, 0);
-    try (RowSpool spool = new RowSpool(directory, createSources(restored), List.of(2))) {
+    try (RowSpool spool = new RowSpool(directory, createSources(restored), List.of(2), Map.of())) {
       spool.addShard(createShard(2, OLDER, 15, 40));
 
       assertThat(spool.getVersionIds()).containsEntry(SOURCE_ID, restored.tableId());
@@ -65,15 +78,27 @@ class RowSpoolTest {
     return Map.of(
         SOURCE_ID,
         new SourceGeneration(SOURCE_ID, 1, "", null, 1, List.of(), Map.of())
-            .withDataVersions(List.of(OLDER, newest)));
+            .withDataVersions(
+                List.of(
+                    newest.state().isStaged()
+                        ? OLDER.withState(DataVersion.State.SERVED, 0)
+                        : OLDER,
+                    newest)));
   }
 
   private List<Long> listSavedEventTimes(
       int newestNumber, long asOfMicros, List<Integer> incompleteShardIds) throws IOException {
     DataVersion newest =
         new DataVersion(newestNumber, 3, asOfMicros, DataVersion.State.SERVED, 0, 0);
+    return listSavedEventTimes(newest, incompleteShardIds, Map.of());
+  }
+
+  private List<Long> listSavedEventTimes(
+      DataVersion newest, List<Integer> incompleteShardIds, Map<Integer, Long> recoveryEpochs)
+      throws IOException {
     List<Long> eventTimes = new ArrayList<>();
-    try (RowSpool spool = new RowSpool(directory, createSources(newest), incompleteShardIds)) {
+    try (RowSpool spool =
+        new RowSpool(directory, createSources(newest), incompleteShardIds, recoveryEpochs)) {
       spool.addShard(createShard(1, newest, 5));
       spool.addShard(createShard(2, OLDER, 15, 40));
       spool.drainRows(

@@ -29,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The locked directories of a cluster's stopped store nodes, and the highest log of each shard.
@@ -119,6 +120,13 @@ public final class StoreDirectories implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the {@link Roster#forcedRecoveryEpoch} of each shard that has one, by shard id. */
+  public static Map<Integer, Long> getRecoveryEpochs(ClusterImage image) {
+    return image.rosters().values().stream()
+        .filter(roster -> roster.forcedRecoveryEpoch() > 0)
+        .collect(Collectors.toMap(Roster::shardId, Roster::forcedRecoveryEpoch));
+  }
+
   /** Another disk may hold a shard that had the same id before a reshard was cancelled. */
   private List<LogEnd> listVoterLogs(ClusterImage image, int shardId) {
     Roster roster = image.rosters().get(shardId);
@@ -137,7 +145,8 @@ public final class StoreDirectories implements AutoCloseable {
 
   /**
    * Passes on the state of each serving shard of {@code image} of which a voter's directory was
-   * given. Only incomplete shards have their archives, whose files are in {@code scratchDirectory}.
+   * given. Only incomplete and recovered shards have their archives, whose files are in {@code
+   * scratchDirectory}.
    */
   public void readShards(ClusterImage image, Path scratchDirectory, Consumer<ShardState> consumer) {
     Map<OfflineDisk, Set<Integer>> shardIdsByDisk = new HashMap<>();
@@ -147,16 +156,16 @@ public final class StoreDirectories implements AutoCloseable {
           .ifPresent(
               log -> shardIdsByDisk.computeIfAbsent(log.disk, _ -> new HashSet<>()).add(shardId));
     }
-    List<Integer> incompleteIds = listIncompleteShards(image);
+    Set<Integer> mergedIds = new HashSet<>(listIncompleteShards(image));
+    mergedIds.addAll(getRecoveryEpochs(image).keySet());
     shardIdsByDisk.forEach(
-        (disk, shardIds) ->
-            replayShards(disk, shardIds, incompleteIds, scratchDirectory, consumer));
+        (disk, shardIds) -> replayShards(disk, shardIds, mergedIds, scratchDirectory, consumer));
   }
 
   private static void replayShards(
       OfflineDisk disk,
       Set<Integer> shardIds,
-      List<Integer> incompleteIds,
+      Set<Integer> mergedIds,
       Path scratchDirectory,
       Consumer<ShardState> consumer) {
     try (TableMemory memory = new TableMemory();
@@ -170,7 +179,7 @@ public final class StoreDirectories implements AutoCloseable {
                   new ShardState(
                       id,
                       memory,
-                      incompleteIds.contains(id) ? archives : DiscardingArchive::new,
+                      mergedIds.contains(id) ? archives : DiscardingArchive::new,
                       new SplittableRandom(),
                       true)));
       disk.replayShards(
