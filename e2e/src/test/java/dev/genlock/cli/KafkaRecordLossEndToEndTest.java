@@ -659,6 +659,31 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     waitUntil(() -> assertThat(getSourceStatus().path("gaps")).isEmpty());
   }
 
+  /** The session stands for a node of release 0.2.0, which saved no start. */
+  @Test
+  void statedTimeDoesNotHideTheStartTimeOfAWriterWithoutASavedStart() throws Exception {
+    createTopic(1, Map.of());
+    Instant asOf = now.minus(Duration.ofHours(1));
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), formatRow(1, asOf, 10));
+    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of=" + asOf);
+    sendRowAt(-Duration.ofMinutes(30).toMillis(), 1, 20);
+    String partition =
+        topic
+            + "/"
+            + admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId()
+            + "/0";
+    client
+        .openSession(client.openWriter(topic + "_stats", 1, null), "kafka")
+        .checkpoint(Map.of(partition, 1L), null);
+    sendRowAt(0, 2, 30);
+
+    completeSince = asOf;
+    ingesters.add(KafkaIngester.start(client, createSettings(1, "kafka", null, now), meters));
+
+    waitUntilCaughtUp(2);
+    assertThat(getSourceStatus().path("gaps").toString()).contains("--start-from");
+  }
+
   /** The load is as of an hour ago. A current record keeps the segment from expiring. */
   private void startAfterDeletedRecord(Duration deletedAge, Duration firstAge) throws Exception {
     createTopic(1, Map.of());

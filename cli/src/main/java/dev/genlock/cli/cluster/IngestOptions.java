@@ -60,7 +60,8 @@ final class IngestOptions {
       names = "--complete-since",
       paramLabel = "TIME",
       description =
-          "Ingest: states that no record which the broker deleted before this writer's first start is newer.")
+          "Ingest: states that no record which the broker deleted before this writer's first start is newer."
+              + " For a writer from before release 0.3.0, this includes the records that it skipped.")
   private @Nullable String completeSince;
 
   @Option(

@@ -455,6 +455,11 @@ public final class KafkaIngester implements AutoCloseable {
   private void applyStatedStart() {
     Instant stated = settings.completeSince();
     if (stated != null) {
+      Instant startTime = settings.startTime();
+      if (completeSinceMicros < 0 && startTime != null && startTime.isAfter(stated)) {
+        // A checkpoint of an earlier release does not date the records that startTime skipped.
+        stated = startTime;
+      }
       long micros = Math.clamp(Timestamps.toMicros(stated), 0, client.getClusterTimeMicros());
       deletedUntilMicros = deletedUntilMicros < 0 ? micros : Math.min(deletedUntilMicros, micros);
     }

@@ -141,7 +141,7 @@ class UnknownStartContinuityTest extends DataVersionFixture {
 
     for (int index = 0; index < 2; index++) {
       sendKafkaCheckpoint(start, asOf.plus(MINUTE.multipliedBy(11)));
-      assertGap("--complete-since");
+      assertGap(precedesUpgrade ? "--start-from" : "--complete-since");
     }
     sendKafkaCheckpoint(start, asOf);
     assertGateOpen();
@@ -168,6 +168,32 @@ class UnknownStartContinuityTest extends DataVersionFixture {
 
     replace(1, getNow().minus(DAY));
     assertGap(hasPositions ? "no stated start" : "no positions");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, true", "55, false"})
+  void earlierWriterKeepsAStartGapWhoseDeletesWereCompacted(
+      int loadAgeMinutes, boolean expectsGap) {
+    applySource("none");
+    replace(1, getNow().minus(MINUTE.multipliedBy(loadAgeMinutes)));
+    sendKafkaCheckpoint(50, getNow().minus(MINUTE.multipliedBy(48)));
+
+    call(
+        new CheckpointWriter(
+            "stats",
+            1,
+            "replay",
+            openSession("replay"),
+            Map.of(PARTITION, 60L),
+            null,
+            List.of(),
+            0,
+            null,
+            List.of(createMarker(CreatedTimeBase.DELETES_SINCE_MARKER_NUMBER, getNow())),
+            null,
+            Map.of(PARTITION, 0L)));
+
+    assertThat(getStatus().sources().getFirst().gaps()).hasSize(expectsGap ? 1 : 0);
   }
 
   @Test
@@ -223,14 +249,10 @@ class UnknownStartContinuityTest extends DataVersionFixture {
   }
 
   private void sendKafkaCheckpoint(long start, Instant deletedUntil) {
-    List<CreatedTimeBase> markers = null;
-    if (deletedUntil != null) {
-      long value = Timestamps.toMicros(deletedUntil) << CreatedTimeBase.MARKER_NUMBER_BIT_COUNT;
-      markers =
-          List.of(
-              new CreatedTimeBase(
-                  PARTITION, 60, -(value | CreatedTimeBase.DELETED_UNTIL_MARKER_NUMBER)));
-    }
+    List<CreatedTimeBase> markers =
+        deletedUntil == null
+            ? null
+            : List.of(createMarker(CreatedTimeBase.DELETED_UNTIL_MARKER_NUMBER, deletedUntil));
     call(
         new CheckpointWriter(
             "stats",
@@ -245,6 +267,11 @@ class UnknownStartContinuityTest extends DataVersionFixture {
             markers,
             null,
             Map.of(PARTITION, start)));
+  }
+
+  private static CreatedTimeBase createMarker(int number, Instant time) {
+    long value = Timestamps.toMicros(time) << CreatedTimeBase.MARKER_NUMBER_BIT_COUNT;
+    return new CreatedTimeBase(PARTITION, 60, -(value | number));
   }
 
   private void assertGap(String reason) {

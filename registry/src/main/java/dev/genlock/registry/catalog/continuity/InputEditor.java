@@ -244,6 +244,12 @@ public final class InputEditor {
           && deletesMarker.partition().equals(partition)
           && checkpoint.writerId().equals(input.firstWriter())) {
         input = input.withDeletesSince(deletesMarker.decodeMarkerValue());
+      } else if (deletesMarker != null
+          && known != null
+          && input.getStartMicros() < known.getStartMicros()) {
+        // An earlier start does not deliver the compacted deletes of the gap that it ends.
+        long gapEndMicros = known.getStartMicros() - progress.getMaxLagMicros();
+        input = input.withDeletesSince(Math.min(deletesMarker.decodeMarkerValue(), gapEndMicros));
       }
       putInput(input);
       if (input.sinceMicros() <= input.provenMicros()) {

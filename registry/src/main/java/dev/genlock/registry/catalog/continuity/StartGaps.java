@@ -142,7 +142,11 @@ final class StartGaps {
             input.id().formatName(), Objects.requireNonNull(input.lateStart()).position())
         + (input.id().findTopic() == null
             ? "; if it lacks none, checkpoint with complete_since"
-            : "; if none that the broker has deleted is newer, restart its ingest node with --complete-since")
+            : "; if none that %s is newer, restart its ingest node with --complete-since"
+                .formatted(
+                    input.hasLateStart(Kind.STATED)
+                        ? "the broker has deleted"
+                        : "was deleted, passed over or skipped by --start-from"))
         + describeUndatedLoad();
   }
 

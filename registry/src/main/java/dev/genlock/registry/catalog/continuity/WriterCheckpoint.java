@@ -115,9 +115,12 @@ public record WriterCheckpoint(
     boolean isFirstWriter = writerId.equals(input.firstWriter());
 
     long earliestMicros = Math.min(known.timeMicros(), statedMicros.orElse(Long.MAX_VALUE));
+    // A marker dates the start of a Kafka node from an earlier release, but not what it skipped.
+    boolean isStillUnstated = known.kind() == Kind.UNSTATED && completeSince == null;
+    Kind kind = statedMicros.isEmpty() || isStillUnstated ? known.kind() : Kind.STATED;
     LateStart dated =
         statedMicros.isPresent() && (isFirstWriter || completeSince != null)
-            ? new LateStart(known.position(), earliestMicros, Kind.STATED)
+            ? new LateStart(known.position(), earliestMicros, kind)
             : known;
     if (!partitions.contains(partition)) {
       return dated;
@@ -137,7 +140,7 @@ public record WriterCheckpoint(
                         && range.to() >= known.position())) {
       return dated;
     }
-    Kind kind = statedMicros.isPresent() ? Kind.STATED : known.kind();
+
     return start <= 0 ? null : new LateStart(start, earliestMicros, kind);
   }
 
