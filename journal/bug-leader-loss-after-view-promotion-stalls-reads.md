@@ -11,3 +11,6 @@
 **Test.** `RevocationTest.readOfAMovedRouteContinuesAtNodesThatLackItsEpoch`, expected to fail.
 
 **A third option, not built.** A follower could send its applied changes with a witness grant. But a store node's image advances only together with a lease on it, and it asks witnesses only after 375 ms, so reads would still wait.
+
+**A second cause.** The client that made a change requires its epoch for all later reads, even of other deployments, and gets the reply before any store node has that epoch. In the simulator its reads stalled if the leader was paused 0 to 3 ms after the commit, and not from 4 to 11 ms. The tester's script promotes and reads through one gateway, so this probably explains its runs.
+The client could return the reply only once its metadata node has the epoch, by a `ResolveRoutes` without keys. That was not built. `LeaderLossAfterChangeTest` is expected to fail.

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A salvage reads the saved layout, so a change must not take effect before a node has saved it.
@@ -69,10 +70,25 @@ class SavedLayoutTest extends SourceClusterFixture {
 
   @Test
   void nodeThatCannotSaveTheLayoutIsExcluded() {
+    changeLayoutWithStalledDisks(List.of(1));
+
+    assertThat(cluster.getImage().isLive("store-1")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("two-hung-disks-hide-behind-layout")
+  void zoneThatCannotSaveTheLayoutIsExcluded() {
+    changeLayoutWithStalledDisks(List.of(1, 4));
+    runForMillis(4000);
+
+    assertThat(List.of("store-1", "store-4")).noneMatch(cluster.getImage()::isLive);
+  }
+
+  private void changeLayoutWithStalledDisks(List<Integer> storeNumbers) {
     startCluster(4);
     callAdmin(new AdminRequest.RetireView("orders_view", 1, true));
     runForMillis(10_000);
-    getStore(1).getDisk().stall(CUT_NANOS);
+    storeNumbers.forEach(number -> getStore(number).getDisk().stall(CUT_NANOS));
 
     callAdmin(
         new AdminRequest.Apply(
@@ -86,8 +102,6 @@ class SavedLayoutTest extends SourceClusterFixture {
            max_lag: never, retention: 30d, columns: [{name: text, type: string}]}
       """))));
     runForMillis(5000);
-
-    assertThat(cluster.getImage().isLive("store-1")).isFalse();
   }
 
   private List<Double> listCommitCounts() {

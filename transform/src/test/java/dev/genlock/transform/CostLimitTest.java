@@ -150,6 +150,8 @@ class CostLimitTest {
     assertThat(evaluate(feature, row)).isEqualTo(ERROR);
     assertThat(evaluateColumn(compileWithRelease1Limits(columnFeature), row)).isEqualTo("true");
     assertThat(evaluate(columnFeature, row)).isEqualTo(ERROR);
+    assertThat(evaluateInRelease1("cuisine.matches('" + pattern + "' + '$')", row))
+        .isEqualTo("true");
     FeatureDefinition hugeFeature =
         FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches('((a{1000}){1000}){1000}')")
             .withDialect(1);

@@ -3,6 +3,8 @@ package dev.genlock.registry.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
@@ -14,11 +16,13 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No lease is granted while a command is applied. These tests count work, and never time. */
 class CommandCostTest extends CatalogFixture {
@@ -87,6 +91,40 @@ class CommandCostTest extends CatalogFixture {
     assertThat(wideBytes).isLessThan(2 * narrowBytes);
   }
 
+  /** Other callers wait for the whole command, because it is one task of the loop. */
+  @Test
+  @ExpectedToFail("extreme-input-delays-other-callers")
+  void workOfOneTaskDoesNotGrowWithTheViewsOfAnApply() {
+    measureCommit("warmup", 2);
+
+    assertThat(measureCommit("large", 32)).isLessThan(4 * measureCommit("small", 2));
+  }
+
+  /** Returns the bytes that the first commit of an apply of wide views allocates. */
+  private long measureCommit(String prefix, int viewCount) {
+    String features =
+        IntStream.range(0, 500)
+            .mapToObj("{name: f%d, type: float64, expression: seconds}"::formatted)
+            .collect(Collectors.joining(", "));
+    String yaml =
+        IntStream.range(0, viewCount)
+            .mapToObj(
+                index ->
+                    "{name: %s%d, source: stats, max_staleness: never, features: [%s]}"
+                        .formatted(prefix, index, features))
+            .collect(Collectors.joining(",\n ", "views: [", "]"));
+    host.holdCommits = true;
+    var request = new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("a.yaml", yaml)));
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    host.catalog.handleAdminRequest(
+        AdminCodec.encodeRequest(request, AdminOptions.DEFAULT), reply::complete);
+    host.loop.runUntil(10_000, () -> !host.heldCommits.isEmpty());
+    host.holdCommits = false;
+    long byteCount = measureAllocation(host.heldCommits.remove());
+    host.loop.runUntil(10_000, reply::isDone);
+    return byteCount;
+  }
+
   private static AdminRequest<?> createMassPromotion(String prefix, String manifestId) {
     return new AdminRequest.PromoteDeployments(createMap(prefix, 1000, manifestId), null);
   }
@@ -108,9 +146,14 @@ class CommandCostTest extends CatalogFixture {
   }
 
   private long measureAllocation(AdminRequest<?> request) {
+    Runnable task = () -> call(request);
+    return measureAllocation(task);
+  }
+
+  private static long measureAllocation(Runnable task) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    call(request);
+    task.run();
     return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 }
