@@ -13,4 +13,4 @@ Only the leader's failure detector changes, not the state machine.
 
 **Test.** `LastingFaultTest.excludedNodeReturnsWhenItsPeerLosesItsLastLink`. Not run on real processes.
 
-**Cost.** Writes still stall for the 5 s before a required node is excluded, and for the copy to the returning node. The rule needs a report from every other registered node.
+**Cost.** Writes still stall for the 5 s before a required node is excluded, and for the copy to the returning node. The rule needs a report from every other [running](bug-dead-node-keeps-peer-excluded.md) node.

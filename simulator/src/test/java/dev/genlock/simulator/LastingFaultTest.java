@@ -231,6 +231,25 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
+  void deadNodeDoesNotKeepThePeerOfAnIsolatedNodeExcluded() {
+    startCluster(3);
+    cluster.addStoreServer(cluster.registryAddresses);
+    runUntil(() -> cluster.getImage().nodes().size() == 4);
+    getStore(4).getHost().stopProcess(false);
+    writeForSeconds(4);
+    cutLink(getStore(1).getHost(), getStore(2).getHost());
+    writeForSeconds(4);
+    assertThat(cluster.getImage().isLive("store-1")).isFalse();
+
+    cutLink(getStore(3).getHost(), getStore(2).getHost());
+    writeForSeconds(10);
+
+    for (int second = 0; second < 30; second++) {
+      assertWritesSucceedWithin(1000);
+    }
+  }
+
+  @Test
   void restartAtOneEndOfACutLinkStallsWritesOnlyBriefly() {
     startCluster(3);
     cutLink(getStore(1).getHost(), getStore(2).getHost());

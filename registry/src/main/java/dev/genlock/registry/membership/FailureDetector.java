@@ -172,7 +172,8 @@ public final class FailureDetector {
           && observation.lastHeartbeatNanos >= observation.failedNanos) {
         // The reports of a node that was only silent date from before its return.
         observation.isUnreachable =
-            observation.wasExcluded && stalls.isUnreachable(node.id(), image);
+            observation.wasExcluded
+                && stalls.isUnreachable(node.id(), image, listRunningIds(image));
         if (!observation.isUnreachable) {
           returningNodes.add(node);
         }
@@ -200,6 +201,14 @@ public final class FailureDetector {
             .map(id -> ProcessRef.of(Objects.requireNonNull(image.nodes().get(id))))
             .toList(),
         returningNodes.stream().map(ProcessRef::of).toList());
+  }
+
+  /** Returns the nodes that are live, or failed but sending heartbeats. */
+  private List<String> listRunningIds(ClusterImage image) {
+    return image.nodes().values().stream()
+        .filter(node -> node.live() || !hasMissedTwoHeartbeats(getObservation(node)))
+        .map(NodeInfo::id)
+        .toList();
   }
 
   private FailureTimeouts.ClusterCondition describeCondition(boolean isCorrelatedFailure) {

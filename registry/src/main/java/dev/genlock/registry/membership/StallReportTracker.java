@@ -109,9 +109,9 @@ final class StallReportTracker {
    * Returns whether a failed node must stay so, because it cannot reach a live peer. It may return
    * for a shard that cannot commit without it, unless that peer is the shard's primary.
    */
-  boolean isUnreachable(String nodeId, ClusterImage image) {
+  boolean isUnreachable(String nodeId, ClusterImage image, List<String> runningIds) {
     Set<String> silentIds = listSuspects(nodeId);
-    silentIds.removeIf(id -> !image.isLive(id) || isSuspectedByAllPeers(id, image));
+    silentIds.removeIf(id -> !image.isLive(id) || isSuspectedByAllPeers(id, runningIds));
     if (silentIds.isEmpty()) {
       return false;
     }
@@ -128,12 +128,13 @@ final class StallReportTracker {
   }
 
   /**
-   * Returns whether every other node names {@code nodeId}. It is then the faulty end of each link,
-   * and can be excluded only after the other ends have returned. One link identifies neither end.
+   * Returns whether every other running node names {@code nodeId}. It is then the faulty end of
+   * each link, and can be excluded only after the other ends have returned. One link identifies
+   * neither end.
    */
-  private boolean isSuspectedByAllPeers(String nodeId, ClusterImage image) {
-    return image.nodes().size() > 2
-        && image.nodes().keySet().stream()
+  private boolean isSuspectedByAllPeers(String nodeId, List<String> runningIds) {
+    return runningIds.size() > 2
+        && runningIds.stream()
             .allMatch(id -> id.equals(nodeId) || listSuspects(id).contains(nodeId));
   }
 
