@@ -249,6 +249,10 @@ abstract class KafkaFixture {
   }
 
   long fetchFirstOffset() {
+    return fetchFirstOffsetFrom(0);
+  }
+
+  long fetchFirstOffsetFrom(long minOffset) {
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
             Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
@@ -256,6 +260,7 @@ abstract class KafkaFixture {
             new StringDeserializer())) {
       consumer.assign(List.of(firstPartition));
       consumer.seekToBeginning(List.of(firstPartition));
+      consumer.seek(firstPartition, Math.max(minOffset, consumer.position(firstPartition)));
       return consumer.poll(TIMEOUT).records(firstPartition).getFirst().offset();
     }
   }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -596,6 +597,42 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
         });
   }
 
+  @Test
+  void compactedDeleteBetweenTheStartTimeAndTheNextRecordIsAGap() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    sendRecord(now.minusSeconds(1), 3, formatRow(3, now, 30));
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), formatRow(1, now, 10));
+    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of=" + now);
+    sendRecord(Instant.now(), 1, null);
+    AtomicInteger nextKey = new AtomicInteger(10);
+    waitUntil(
+        () -> {
+          // Distinct keys leave no other offset missing.
+          int key = nextKey.getAndIncrement();
+          sendRecord(Instant.now(), key, formatRow(key, now, 20));
+          assertThat(fetchFirstOffsetFrom(1)).isEqualTo(2);
+        });
+
+    ingesters.add(KafkaIngester.start(client, createSettings(1, "kafka", null, now), meters));
+
+    waitUntilWatermarkPasses(Instant.now());
+    assertGap();
+  }
+
+  /** A record without the column begins partition 0. The complete one has {@code ageSeconds}. */
+  @ParameterizedTest
+  @CsvSource({"1, 5, 1", "0, 5, 1", "1, 0, 0", "1, -5, 0"})
+  void leadingRecordWithoutAnAddedColumnIsAGapOnlyIfItsKeyWouldBeOutdated(
+      int partition, int ageSeconds, int expectedGapCount) throws Exception {
+    createTopic(2, Map.of());
+    sendRowAt(-1, 1, 20);
+    sendValue(
+        partition, formatRow(1, now.minusSeconds(ageSeconds), 10).replace("}", ", \"orders\": 5}"));
+    sendValue(0, formatRow(2, now, 30).replace("}", ", \"orders\": 5}"));
+
+    checkGapsOfAnAddedColumn(expectedGapCount);
+  }
+
   /** Key 1 has a row with the column before the record without it, and key 3 has none. */
   @ParameterizedTest
   @CsvSource({"1, 1, 0", "3, 2, 0", "1, 2, 1"})
@@ -606,6 +643,12 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     sendValue(0, formatRow(1, now, 10).replace("}", column));
     sendValue(0, formatRow(keyWithoutColumn, now, 20));
     sendValue(0, formatRow(lastKey, now, 30).replace("}", column));
+
+    checkGapsOfAnAddedColumn(expectedGapCount);
+  }
+
+  /** The topic must have three records, of which two have the column. */
+  private void checkGapsOfAnAddedColumn(int expectedGapCount) throws Exception {
     startIngester(null);
     waitUntilCaughtUp(3);
     addColumn();

@@ -662,13 +662,23 @@ public final class KafkaIngester implements AutoCloseable {
     public Map<Integer, Long> scanBacklogs(List<BacklogScanner.Backlog> backlogs) {
       LOG.info(
           "Checking the backlog of topic {} for records without an added column", settings.topic());
+      return createScanner()
+          .findPassOverEndOffsets(
+              backlogs, RecordDecoder.computeMaxTimeMicros(client.getClusterTimeMicros()));
+    }
+
+    @Override
+    public long findOffsetAfterLastRecord(BacklogScanner.Backlog range) {
+      return createScanner().findOffsetAfterLastRecord(range);
+    }
+
+    private BacklogScanner createScanner() {
       return new BacklogScanner(
-              definition,
-              settings,
-              KafkaIngester.this::parseRecord,
-              decoder::lacksColumn,
-              () -> stopping)
-          .findPassOverEndOffsets(backlogs);
+          definition,
+          settings,
+          KafkaIngester.this::parseRecord,
+          decoder::lacksColumn,
+          () -> stopping);
     }
 
     /** Compaction keeps a delete for {@code deleteRetention} after it removes the key's rows. */

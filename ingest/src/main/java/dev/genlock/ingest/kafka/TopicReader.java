@@ -78,6 +78,9 @@ final class TopicReader implements AutoCloseable {
     /** Returns {@link BacklogScanner#findPassOverEndOffsets} for a writer without a checkpoint. */
     Map<Integer, Long> scanBacklogs(List<BacklogScanner.Backlog> backlogs);
 
+    /** Returns {@link BacklogScanner#findOffsetAfterLastRecord}. */
+    long findOffsetAfterLastRecord(BacklogScanner.Backlog range);
+
     /** A compacted topic has no record from the cursor's next offset up to {@code toOffset}. */
     void onMissingOffsets(PartitionCursor cursor, long toOffset, Duration deleteRetention);
 
@@ -153,7 +156,13 @@ final class TopicReader implements AutoCloseable {
     Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
         namePrefix == null && lacksBase(prefix) ? admin.fetchNewestRecords(topic) : Map.of();
     if (namePrefix == null && resumePositions.isEmpty()) {
-      createFirstCursors(topic, prefix, ranges, listener, clusterMicros);
+      try {
+        createFirstCursors(topic, prefix, ranges, listener, clusterMicros);
+      } catch (RuntimeException error) {
+        // Without cursors, no checkpoint precedes the next attempt.
+        cursors.clear();
+        throw error;
+      }
     } else if (namePrefix == null) {
       reportChangedTopic(prefix, listener);
     } else if (!namePrefix.equals(prefix)) {
@@ -387,6 +396,12 @@ final class TopicReader implements AutoCloseable {
             first.offset() < 0
                 ? range.endOffset()
                 : Math.clamp(first.offset(), offset, range.endOffset());
+        if (Timestamps.toMicros(startTime) <= expiredMicros) {
+          // The missing offsets before that record may have been deletes after the start time.
+          offset =
+              listener.findOffsetAfterLastRecord(
+                  new BacklogScanner.Backlog(entry.getKey(), range.startOffset(), offset));
+        }
       }
       // Retention may have deleted records between the start time and the log's first record.
       long firstMillis = TimeUnit.MICROSECONDS.toMillis(clusterMicros);
@@ -440,25 +455,21 @@ final class TopicReader implements AutoCloseable {
         : getResumeBases(partition).stream().map(CreatedTimeBase::position).max(Long::compare);
   }
 
-  /** A failure leaves no cursor, so that no checkpoint precedes the next attempt. */
   private void checkBacklogs(Listener listener) {
-    Map<TopicPartition, PartitionCursor> unchecked = Map.copyOf(cursors);
-    cursors.clear();
     List<BacklogScanner.Backlog> backlogs = new ArrayList<>();
-    unchecked.forEach(
+    cursors.forEach(
         (partition, cursor) ->
             backlogs.add(
                 new BacklogScanner.Backlog(
                     partition, cursor.getNextOffset(), cursor.getStartOffset())));
     Map<Integer, Long> endOffsets = listener.scanBacklogs(backlogs);
-    unchecked.forEach(
+    cursors.forEach(
         (partition, cursor) -> {
           Long endOffset = endOffsets.get(partition.partition());
           if (endOffset != null) {
             cursor.setCheckedStart(createCheckedStart(cursor.getName(), endOffset));
           }
         });
-    cursors.putAll(unchecked);
   }
 
   private CheckpointMarker createCheckedStart(String partition, long offset) {
