@@ -39,6 +39,14 @@ final class DeleteOrderTracker {
    */
   private record Winner(
       long eventMicros, long createdMicros, long statedMicros, boolean isOrdered) {
+    static Winner fromStoredTimes(StoredTimes stored) {
+      return new Winner(
+          stored.eventMicros(),
+          stored.createdMicros(),
+          stored.statedMicros(),
+          stored.hasOffsetOrder());
+    }
+
     boolean precedesInMillisecond(DecodedRow row) {
       return createdMicros < row.offsetMicros()
           && roundDown(eventMicros) == roundDown(row.getEventMicros());
@@ -110,6 +118,7 @@ final class DeleteOrderTracker {
     List<ByteBuffer> keys =
         rows.stream().filter(this::mayFollowEvictedRecord).map(DecodedRow::key).distinct().toList();
     Map<ByteBuffer, StoredTimes> storedTimes = keys.isEmpty() ? Map.of() : store.apply(keys);
+    storedTimes.forEach(this::replaceUpperBounds);
     boolean marksRows = supportsOffsetOrder.getAsBoolean();
     rows.replaceAll(
         row -> {
@@ -125,6 +134,19 @@ final class DeleteOrderTracker {
   void observeSavedRow(DecodedRow row) {
     raiseBounds(orderRow(row, null), true);
     evictEntries();
+  }
+
+  /** The entry of a reread record has upper bounds of the times that its stored mark holds. */
+  private void replaceUpperBounds(ByteBuffer key, StoredTimes stored) {
+    Winner saved = Winner.fromStoredTimes(stored);
+    winners.computeIfPresent(
+        new CacheKey(key, roundDown(saved.eventMicros())),
+        (_, cached) ->
+            saved.isOrdered()
+                    && cached.eventMicros() == saved.eventMicros()
+                    && cached.supersedesRecord(saved)
+                ? saved
+                : cached);
   }
 
   private boolean mayFollowEvictedRecord(DecodedRow row) {
@@ -172,12 +194,7 @@ final class DeleteOrderTracker {
     if (stored == null) {
       return previous;
     }
-    Winner saved =
-        new Winner(
-            stored.eventMicros(),
-            stored.createdMicros(),
-            stored.statedMicros(),
-            stored.hasOffsetOrder());
+    Winner saved = Winner.fromStoredTimes(stored);
     return (saved.isOrdered() || row.kind() == DecodedRow.Kind.DELETE)
             && saved.precedesInMillisecond(row)
             && (previous == null || !previous.supersedesRecord(saved))

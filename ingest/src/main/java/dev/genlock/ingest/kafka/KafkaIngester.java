@@ -105,6 +105,7 @@ public final class KafkaIngester implements AutoCloseable {
   private Map<String, Long> savedPositions = Map.of();
   private @Nullable Instant savedWatermark;
   private @Nullable Instant unsavedStartTime;
+  private Map<String, Long> firstPositions = Map.of();
   private long nextBatchNanos = System.nanoTime();
   private long consecutiveRejectionCount;
   private @Nullable DatedCheckpoint checkpointBeforeRejections;
@@ -143,7 +144,8 @@ public final class KafkaIngester implements AutoCloseable {
             session.getResumePositions(),
             session.getResumeCreatedTimeBases(),
             session.getResumeWatermark(),
-            client.getClusterTimeMicros());
+            client.getClusterTimeMicros(),
+            client.getBulkClient().supportsOffsetOrder());
     reader.resumeSession(session, legacyCheckpoint);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
     recordClock =
@@ -383,6 +385,13 @@ public final class KafkaIngester implements AutoCloseable {
   /** A checkpoint that moves only the watermark is the heartbeat of an idle topic. */
   private void saveProgress() {
     Map<String, Long> positions = reader.getPositions();
+    if (unsavedStartTime != null
+        && lagOffsetCount > 0
+        && positions.equals(firstPositions)
+        && !isFinalCheckpoint) {
+      // The first fetch is pending. If it fails, the next process may still choose its start.
+      return;
+    }
     Instant watermark = watermarks.computeWatermark(positions);
     if (watermark != null
         && !positions.isEmpty()
@@ -538,6 +547,19 @@ public final class KafkaIngester implements AutoCloseable {
     }
   }
 
+  private DecodedRow decodeRow(
+      ConsumerRecord<byte[], byte[]> record,
+      Map<String, @Nullable Object> fields,
+      PartitionCursor cursor,
+      long createdMicros,
+      long clusterMicros) {
+    DecodedRow row = decoder.decodeRow(record, fields, cursor, createdMicros, clusterMicros);
+    if (!client.getBulkClient().supportsOffsetOrder()) {
+      cursor.observeUnmarkedRecord(row);
+    }
+    return row;
+  }
+
   private static String formatPosition(ConsumerRecord<byte[], byte[]> record) {
     return "topic %s partition %d offset %d"
         .formatted(record.topic(), record.partition(), record.offset());
@@ -599,7 +621,7 @@ public final class KafkaIngester implements AutoCloseable {
                 cursor.getName(), offset, offset + 1, "records lack an added column");
           }
         }
-        batch.addRow(decoder.decodeRow(record, fields, cursor, createdMicros, clusterMicros));
+        batch.addRow(decodeRow(record, fields, cursor, createdMicros, clusterMicros));
         consecutiveRejectionCount = 0;
         if (!RecordDecoder.isDelete(fields)) {
           cursor.markFirstRow();
@@ -639,7 +661,7 @@ public final class KafkaIngester implements AutoCloseable {
                 record.timestamp(),
                 RecordDecoder.computeMaxTimeMicros(clusterMicros));
         deleteOrder.observeSavedRow(
-            decoder.decodeRow(record, parseRecord(record), cursor, createdMicros, clusterMicros));
+            decodeRow(record, parseRecord(record), cursor, createdMicros, clusterMicros));
       } catch (GenlockException | AmbiguousRecordException error) {
         LOG.debug("An earlier process has decided the record at {}", formatPosition(record), error);
       } catch (SchemaRegistryException error) {
@@ -655,6 +677,7 @@ public final class KafkaIngester implements AutoCloseable {
       deletedUntilMicros = deletedMicros;
       applyStatedStart();
       unsavedStartTime = startTime;
+      firstPositions = reader.getPositions();
       watermarks.initializeWatermark(startTime);
     }
 

@@ -23,7 +23,8 @@ final class LegacyCheckpoint {
       Map<String, Long> positions,
       List<CreatedTimeBase> savedBases,
       @Nullable Instant watermark,
-      long clusterMicros) {
+      long clusterMicros,
+      boolean supportsOffsetOrder) {
     List<CheckpointMarker> markers =
         CheckpointMarker.decodeMarkers(savedBases, CheckpointMarker.Kind.MAX_EVENT_TIME);
     legacyPositions =
@@ -32,8 +33,11 @@ final class LegacyCheckpoint {
     long watermarkMicros =
         Timestamps.toMicros(Objects.requireNonNullElse(watermark, Instant.EPOCH));
     // With a bound in the future, deletes would supersede the pushes that follow them.
+    // Without marks, the bound would raise all rows of the backlog above earlier pushes.
     createdBoundMicros =
-        Math.min(clusterMicros, RecordDecoder.computeMaxTimeMicros(watermarkMicros));
+        supportsOffsetOrder
+            ? Math.min(clusterMicros, RecordDecoder.computeMaxTimeMicros(watermarkMicros))
+            : 0;
     maxTimeMicros = RecordDecoder.computeMaxTimeMicros(clusterMicros);
   }
 

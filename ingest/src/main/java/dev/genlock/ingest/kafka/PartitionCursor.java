@@ -32,6 +32,7 @@ final class PartitionCursor {
   private long nextOffset;
   private long baseMicros;
   private long orderBaseMicros;
+  private boolean followsUnmarkedDelete;
   private long previousTimestampMicros;
   private long endOffset;
   private long startOffset;
@@ -259,6 +260,17 @@ final class PartitionCursor {
   void raiseOrderBase(long offset, long createdMicros, long maxCreatedMicros) {
     orderBaseMicros =
         Math.max(orderBaseMicros, computeBase(offset, createdMicros, maxCreatedMicros));
+  }
+
+  /**
+   * Must follow each record while the store keeps no marks. No later process can then raise a row
+   * above a delete or a raised row, so after a delete the base follows the order base.
+   */
+  void observeUnmarkedRecord(DecodedRow row) {
+    followsUnmarkedDelete |= row.kind() == DecodedRow.Kind.DELETE;
+    if (followsUnmarkedDelete) {
+      baseMicros = Math.max(baseMicros, orderBaseMicros);
+    }
   }
 
   private long computeBase(long offset, long createdMicros, long maxCreatedMicros) {

@@ -171,6 +171,15 @@ final class PartitionFixture {
     storedRows.remove(encodeKey(key));
   }
 
+  /** Takes over the rows and markers that another topic of the source has saved. */
+  void mergeOtherTopic(PartitionFixture other) {
+    other.storedRows.forEach(
+        (key, row) -> storedRows.merge(key, row, BinaryOperator.maxBy(ROW_ORDER)));
+    other.checkpointBases.stream()
+        .filter(CheckpointMarker::isMarker)
+        .forEach(otherWriterBases::add);
+  }
+
   void startNewWriter(int offset) {
     otherWriterBases.addAll(checkpointBases);
     checkpointBases.clear();
@@ -191,7 +200,8 @@ final class PartitionFixture {
             checkpointBases.isEmpty() ? Map.of() : Map.of("p", (long) checkpointOffset),
             bases,
             watermark,
-            CLUSTER_MICROS);
+            CLUSTER_MICROS,
+            supportsOffsetOrder);
     legacyCheckpoint.boundEventTimes(deleteOrder);
     legacyCheckpoint.boundCreatedTimes(cursor, log.size());
     decoder =
@@ -232,8 +242,13 @@ final class PartitionFixture {
   }
 
   private DecodedRow decodeRow(ConsumerRecord<byte[], byte[]> record, long createdMicros) {
-    return decoder.decodeRow(
-        record, decoder.parseRecord(record), cursor, createdMicros, CLUSTER_MICROS);
+    DecodedRow row =
+        decoder.decodeRow(
+            record, decoder.parseRecord(record), cursor, createdMicros, CLUSTER_MICROS);
+    if (!supportsOffsetOrder) {
+      cursor.observeUnmarkedRecord(row);
+    }
+    return row;
   }
 
   private ByteBuffer encodeKey(String key) {

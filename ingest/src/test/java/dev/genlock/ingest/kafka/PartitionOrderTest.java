@@ -244,6 +244,72 @@ class PartitionOrderTest {
     assertThat(partition.readValues()).containsEntry("a", -1L);
   }
 
+  /** The order base is raised by a checkpoint of 0.2.0, or else by a row's created time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterOffsetSupersedesAForgottenDeleteWithoutAMark(boolean hasLegacyCheckpoint) {
+    PartitionFixture partition = new PartitionFixture(true);
+    partition.setOffsetOrderSupported(false);
+    copyWithRestarts(
+        partition, new LogRecord("b", MILLIS, MICROS, hasLegacyCheckpoint ? null : MICROS + 9000));
+    if (hasLegacyCheckpoint) {
+      partition.removeCheckpointMarkers();
+      partition.restartNode();
+    }
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS, MICROS, null));
+
+    assertThat(partition.readValues()).containsEntry("a", 2L);
+  }
+
+  @Test
+  void storedMarkReplacesTheUpperBoundsOfARereadRow() {
+    PartitionFixture partition = new PartitionFixture(false);
+
+    copyWithRestarts(
+        partition,
+        new LogRecord("b", MILLIS, MICROS, MICROS + 9000),
+        new LogRecord("a", MILLIS, null, null),
+        new LogRecord("a", MILLIS, MICROS, null),
+        new LogRecord("b", MILLIS + 5, MICROS, MICROS + 14_000),
+        new LogRecord("a", MILLIS + 5, MICROS, MICROS + 2000));
+
+    assertThat(partition.readValues()).containsEntry("a", 4L);
+  }
+
+  @Test
+  @ExpectedToFail("push-hides-forgotten-delete")
+  void replayChangesNothingAfterAPushReplacedADelete() {
+    PartitionFixture partition = new PartitionFixture(true);
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, null, null));
+    partition.pushAtStoredEventTime("a", MICROS + 5000);
+    copyWithRestarts(partition, new LogRecord("a", MILLIS + 9, MICROS, MICROS + 100));
+    Map<String, Long> expected = partition.readValues();
+
+    partition.startNewWriter(0);
+    partition.copyBatch(2);
+
+    assertThat(partition.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("replay-follows-delete-of-other-topic")
+  void replayRevivesNoRowThatAnotherTopicDeleted() {
+    PartitionFixture partition = new PartitionFixture(false);
+    copyWithRestarts(partition, new LogRecord("a", MILLIS + 50, MICROS, MICROS));
+    PartitionFixture otherTopic = new PartitionFixture(false);
+    copyWithRestarts(otherTopic, new LogRecord("a", MILLIS, null, null));
+    partition.mergeOtherTopic(otherTopic);
+
+    partition.startNewWriter(0);
+    partition.copyBatch(1);
+
+    assertThat(partition.readValues()).isEmpty();
+  }
+
   private static void copyWithRestarts(PartitionFixture partition, LogRecord... records) {
     for (LogRecord record : records) {
       partition.getLog().add(record);
