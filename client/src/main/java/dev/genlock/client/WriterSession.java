@@ -158,9 +158,9 @@ public final class WriterSession implements AutoCloseable {
   }
 
   /**
-   * States that no record before this writer's first start is newer than {@code time}. Otherwise a
-   * source's first stream counts only from its first watermark. The checkpoints with positions send
-   * it once the cluster has version 3.
+   * States that this writer's job, over all its tasks, has delivered every record since {@code
+   * time}. Otherwise a source's first stream counts only from its first watermark. The checkpoints
+   * with positions send it once the cluster has version 3.
    */
   public synchronized void setCompleteSince(Instant time) {
     completeSince = time;

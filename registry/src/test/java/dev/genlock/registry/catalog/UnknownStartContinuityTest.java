@@ -197,6 +197,48 @@ class UnknownStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
+  void initialMergeLoadDoesNotEndTheCompactionGapOfAnOlderSnapshot() {
+    applySource("required");
+    call(
+        new CheckpointWriter(
+            "stats",
+            1,
+            "kafka",
+            openSession("kafka"),
+            Map.of(PARTITION, 60L),
+            null,
+            List.of(),
+            0,
+            null,
+            List.of(createMarker(CreatedTimeBase.DELETES_SINCE_MARKER_NUMBER, getNow())),
+            null,
+            Map.of(PARTITION, 0L)));
+    load(1, getNow(), getNow(), false);
+    assertGateOpen();
+
+    replace(1, getNow().minus(HOUR));
+
+    assertGap("compaction");
+  }
+
+  @Test
+  void sessionEndsTheStartGapOfPushesOnlyWithAStatedTime() {
+    Instant asOf = applyAndLoadOldSnapshot();
+    sendProgress(false);
+    advanceTime(MINUTE);
+    sendCheckpoint("job", 0, null);
+    assertGap("no positions");
+    call(new CloseWriter("stats", 1, "job", 0));
+    for (int index = 0; index < 256; index++) {
+      call(new CloseWriter("stats", 1, "job" + index, openSession("job" + index)));
+    }
+    assertGap("no positions");
+
+    sendCheckpoint("replay", 60, asOf);
+    assertGateOpen();
+  }
+
+  @Test
   void statedTimeStaysOutOfTheLogBelowClusterVersion3() {
     host.resetImage(ClusterVersion.INITIAL);
     applySource("none");

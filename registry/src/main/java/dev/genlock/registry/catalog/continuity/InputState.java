@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.continuity;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,7 +217,19 @@ public record InputState(
 
   /** Returns the missing ranges, and the silences that exceed {@code maxLagMicros}. */
   List<Gap> listGaps(SourceProgress progress, long maxLagMicros) {
-    return listGapsSince(progress, maxLagMicros, Long.MIN_VALUE);
+    List<Gap> gaps = listGapsSince(progress, maxLagMicros, Long.MIN_VALUE);
+    findCompactionGap(progress.getExportMicros()).ifPresent(gaps::add);
+    return gaps;
+  }
+
+  Optional<Gap> findCompactionGap(long exportMicros) {
+    if (exportMicros == SourceProgress.NONE || exportMicros >= deletesSinceMicros) {
+      return Optional.empty();
+    }
+    String reason =
+        "before topic %s was first read, compaction may have removed deletes of loaded rows"
+            .formatted(id.findTopic());
+    return Optional.of(new Gap(exportMicros, deletesSinceMicros, reason));
   }
 
   /** May omit the gaps that ended before {@code minEndMicros}, whose descriptions are costly. */
@@ -231,15 +244,6 @@ public record InputState(
                 : id.formatName() + " was not resumed; a checkpoint of its position ends the gap";
         gaps.add(silence.toGap(progress.snapshotMicros(), maxLagMicros, reason));
       }
-    }
-    long exportMicros = progress.getExportMicros();
-    if (exportMicros != SourceProgress.NONE
-        && exportMicros < deletesSinceMicros
-        && deletesSinceMicros >= minEndMicros) {
-      String reason =
-          "before topic %s was first read, compaction may have removed deletes of loaded rows"
-              .formatted(id.findTopic());
-      gaps.add(new Gap(exportMicros, deletesSinceMicros, reason));
     }
     if (positions != null) {
       for (DeliveredPositions.MissingRange range : positions.missingRanges()) {

@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,19 +35,30 @@ final class StartGaps {
       return List.of();
     }
     List<Gap> gaps = listGaps(deliveries.inputs(), progress.getExportMicros());
-
-    long startMicros = deliveries.unpositionedStartMicros();
-    if (startMicros != NONE) {
-      Interval period =
-          findUncoveredPeriod(progress.getExportMicros(), startMicros, deliveries.inputs());
-      if (period != null && isGapWithoutStatedStart(period)) {
-        String reason =
-            "the first writes had no positions, and followed the load's as-of time by more than max_lag"
-                + describeUndatedLoad();
-        gaps.add(new Gap(period.startMicros(), period.endMicros(), reason));
-      }
+    findUnpositionedGap().ifPresent(gaps::add);
+    for (InputState input : deliveries.inputs()) {
+      input.findCompactionGap(progress.getExportMicros()).ifPresent(gaps::add);
     }
     return gaps;
+  }
+
+  private Optional<Gap> findUnpositionedGap() {
+    long startMicros = Objects.requireNonNull(progress.deliveries()).unpositionedStartMicros();
+    if (startMicros == NONE || progress.getExportMicros() == NONE) {
+      return Optional.empty();
+    }
+    // Position 0 of a session's own partition does not show that it replays that stream.
+    List<InputState> replays =
+        progress.listInputs().stream()
+            .filter(input -> input.id().findTopic() != null || input.lateStart() != null)
+            .toList();
+    String reason =
+        "the first writes had no positions, and followed the load's as-of time by more than max_lag"
+            + describeUndatedLoad();
+    return Optional.ofNullable(
+            findUncoveredPeriod(progress.getExportMicros(), startMicros, replays))
+        .filter(this::isGapWithoutStatedStart)
+        .map(period -> new Gap(period.startMicros(), period.endMicros(), reason));
   }
 
   /**
@@ -78,7 +91,7 @@ final class StartGaps {
             .filter(input -> !evictedIds.contains(input.id()))
             .toList();
     long minMicros =
-        listGapsForEviction(unrelatedInputs).stream()
+        Stream.concat(listGapsForEviction(unrelatedInputs).stream(), findUnpositionedGap().stream())
             .mapToLong(gap -> gap.endMicros() + maxLagMicros)
             .max()
             .orElse(NONE);
