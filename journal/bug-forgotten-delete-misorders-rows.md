@@ -15,6 +15,7 @@ The guess from two time bounds whether a tombstone had a value is deleted, with 
 On real processes, 18,000 random records of 1,500 keys in one millisecond were read across expiry, restarts, an added column, a reshard, a kill of all stores and a restore. Before the fix 407 keys ended wrong, and after it none.
 
 **Cost.** Such a row takes 8 more bytes, and it and the tombstone use the tables' verbatim layout. A row with a `_created_time` needs a read if it is dated no later than a forgotten delete. Before, its created time had to be so too.
+A backlog of only such rows took 28,000 rows/s instead of 45,000, in one run each on four cores of a busy machine.
 Records that were saved before cluster version 3 have no flag.
 
 **Rejected.** Reading the stored times alone [closed the case of one row](bug-restart-separates-delete-from-row.md), but a raised row equals a row that stated that time.

@@ -504,7 +504,7 @@ public final class KafkaIngester implements AutoCloseable {
       listener.onLoss(range.partition(), range.fromOffset(), range.fromOffset(), range.cause());
     }
     try {
-      session.setCreatedTimeBases(List.copyOf(checkpoint.bases()));
+      session.setCreatedTimeBases(PartitionCursor.fitBases(checkpoint.bases()));
       session.setStartPositions(checkpoint.startPositions());
       if (unsavedStartTime != null) {
         // The registry takes a writer's first watermark as the time from which it reads.

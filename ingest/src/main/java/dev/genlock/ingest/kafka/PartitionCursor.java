@@ -3,9 +3,14 @@ package dev.genlock.ingest.kafka;
 import dev.genlock.ingest.kafka.CheckpointMarker.Kind;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +88,33 @@ final class PartitionCursor {
     }
     laterOrderBases.forEach((offset, micros) -> bases.add(encodeOrderBase(offset, micros)));
     return bases;
+  }
+
+  /**
+   * Returns {@code bases}, unless they exceed a checkpoint's limit. Each order base then replaces
+   * the lower base of its offset, which keeps the order within the partition.
+   */
+  static List<CreatedTimeBase> fitBases(Collection<CreatedTimeBase> bases) {
+    List<CreatedTimeBase> all = List.copyOf(bases);
+    if (all.size() <= CreatedTimeBase.MAX_COUNT) {
+      return all;
+    }
+    Set<CreatedTimeBase> result = new LinkedHashSet<>(all);
+    Map<Map.Entry<String, Long>, Long> merged = new LinkedHashMap<>();
+    for (CheckpointMarker marker : CheckpointMarker.decodeMarkers(all, Kind.ORDER_BASE)) {
+      result.remove(marker.encodeBase());
+      merged.merge(Map.entry(marker.partition(), marker.offset()), marker.value(), Math::max);
+    }
+    for (CreatedTimeBase base : all) {
+      if (!CheckpointMarker.isMarker(base)) {
+        result.remove(base);
+        merged.merge(Map.entry(base.partition(), base.position()), base.baseMicros(), Math::max);
+      }
+    }
+    merged.forEach(
+        (position, micros) ->
+            result.add(new CreatedTimeBase(position.getKey(), position.getValue(), micros)));
+    return List.copyOf(result);
   }
 
   private CreatedTimeBase encodeOrderBase(long offset, long micros) {

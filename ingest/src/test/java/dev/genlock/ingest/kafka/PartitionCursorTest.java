@@ -3,8 +3,10 @@ package dev.genlock.ingest.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -157,6 +159,60 @@ class PartitionCursorTest {
 
     assertThat(replay.assignCreatedMicros(1, NOW_MILLIS, MAX_CREATED_MICROS))
         .isEqualTo(createdMicros);
+  }
+
+  @Test
+  void basesOfAReplayOfTheMostPartitionsFitInACheckpoint() {
+    List<CreatedTimeBase> bases = new ArrayList<>();
+    long statedMicros = (NOW_MILLIS + 5) * 1000;
+    for (int partition = 0; partition < 4096; partition++) {
+      PartitionCursor original = new PartitionCursor("p" + partition, 0, List.of());
+      original.setFirstStart(9, 0);
+      original.tryAcceptCreatedTime(0, statedMicros, MAX_CREATED_MICROS);
+      for (long offset : List.of(1L, 5L)) {
+        original.advanceTo(offset);
+        bases.addAll(original.getBases());
+      }
+      original.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
+    }
+
+    List<CreatedTimeBase> saved = PartitionCursor.fitBases(bases);
+
+    assertThat(bases).hasSizeGreaterThan(CreatedTimeBase.MAX_COUNT);
+    assertThat(saved).hasSize(3 * 4096);
+    PartitionCursor resumed =
+        new PartitionCursor(
+            "p0", 1, saved.stream().filter(base -> base.partition().equals("p0")).toList());
+    assertThat(resumed.getOffsetMicros(1)).isEqualTo(statedMicros + 1);
+  }
+
+  @Test
+  @ExpectedToFail("other-writer-hides-old-checkpoint")
+  void markerOfAnotherWriterHidesNoLegacyCheckpoint() {
+    CheckpointMarker marker =
+        new CheckpointMarker(CheckpointMarker.Kind.MAX_EVENT_TIME, "idle", 0, 0);
+
+    assertThat(computeLegacyOffsetMicros(List.of(marker.encodeBase()), NOW_MILLIS))
+        .isEqualTo(computeLegacyOffsetMicros(List.of(), NOW_MILLIS));
+  }
+
+  @Test
+  @ExpectedToFail("second-node-postdates-delete")
+  void nodesThatResumeEqualLegacyCheckpointsComputeEqualTimes() {
+    assertThat(computeLegacyOffsetMicros(List.of(), NOW_MILLIS + 9000))
+        .isEqualTo(computeLegacyOffsetMicros(List.of(), NOW_MILLIS));
+  }
+
+  private static long computeLegacyOffsetMicros(List<CreatedTimeBase> bases, long startMillis) {
+    PartitionCursor cursor = new PartitionCursor("p", 5, List.of());
+    new LegacyCheckpoint(
+            Map.of("idle", 0L, "p", 5L),
+            bases,
+            Instant.ofEpochMilli(NOW_MILLIS),
+            startMillis * 1000,
+            true)
+        .boundCreatedTimes(cursor, 5);
+    return cursor.getOffsetMicros(5);
   }
 
   private static void checkReplayOfFutureTimestamps(int recordCount, long intervalMillis) {

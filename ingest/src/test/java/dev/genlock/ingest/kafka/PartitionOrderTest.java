@@ -208,9 +208,9 @@ class PartitionOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400,", "0, 60000000"})
+  @CsvSource({"400,, false", "400,, true", "0, 60000000, false", "0, 60000000, true"})
   void deleteSupersedesARowBeforeACheckpointWithoutMarkers(
-      long eventDelayMicros, @Nullable Long createdDelayMicros) {
+      long eventDelayMicros, @Nullable Long createdDelayMicros, boolean restartsAgain) {
     Long createdMicros = createdDelayMicros == null ? null : MICROS + createdDelayMicros;
     PartitionFixture partition = new PartitionFixture(true);
     copyWithRestarts(
@@ -218,8 +218,10 @@ class PartitionOrderTest {
     partition.removeCheckpointMarkers();
     partition.restartNode();
 
-    copyWithRestarts(
-        partition, new LogRecord("b", MILLIS, null, null), new LogRecord("a", MILLIS, null, null));
+    if (restartsAgain) {
+      copyWithRestarts(partition, new LogRecord("b", MILLIS, null, null));
+    }
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, null, null));
 
     assertThat(partition.readValues()).isEmpty();
   }
