@@ -239,6 +239,20 @@ class UnknownStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
+  void evictionBeforeTheFirstLoadKeepsALateStart() {
+    applySource("none");
+    sendCheckpoint("task", 60, getNow());
+    call(new CloseWriter("stats", 1, "task", 0));
+    for (int index = 0; index < 256; index++) {
+      call(new CloseWriter("stats", 1, "job" + index, openSession("job" + index)));
+    }
+
+    replace(1, getNow().minus(HOUR));
+
+    assertGap("evicted writer");
+  }
+
+  @Test
   void statedTimeStaysOutOfTheLogBelowClusterVersion3() {
     host.resetImage(ClusterVersion.INITIAL);
     applySource("none");

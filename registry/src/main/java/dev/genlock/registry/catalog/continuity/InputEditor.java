@@ -154,6 +154,14 @@ public final class InputEditor {
     StartGaps startGaps = new StartGaps(before, progress.getMaxLagMicros());
     startGaps.listGapsForEviction(removed).forEach(this::addGapWithoutInput);
     progress.coverWithoutInputs(startGaps.listIntervalsForEviction(removed));
+    if (before.getLoadMicros() == NONE) {
+      removed.stream()
+          .filter(
+              input -> input.lateStart() != null && !input.hasLateStart(LateStart.Kind.CONTINUED))
+          .mapToLong(InputState::getStartMicros)
+          .max()
+          .ifPresent(progress::recordEvictedStart);
+    }
   }
 
   private static boolean hasMissingPositions(InputState input) {

@@ -138,6 +138,13 @@ public final class ProgressEditor {
     }
   }
 
+  /** Keeps the late start of an evicted input, which has lost its positions, for the first load. */
+  void recordEvictedStart(long timeMicros) {
+    if (deliveries != null && deliveries.unpositionedStartMicros() == NONE) {
+      deliveries = deliveries.withUnpositionedStart(timeMicros);
+    }
+  }
+
   void coverWithoutInputs(List<Interval> intervals) {
     if (deliveries != null && !intervals.isEmpty()) {
       deliveries =

@@ -53,7 +53,7 @@ final class StartGaps {
             .filter(input -> input.id().findTopic() != null || input.lateStart() != null)
             .toList();
     String reason =
-        "the first writes had no positions, and followed the load's as-of time by more than max_lag"
+        "the first writes had no positions or an evicted writer, and followed the load's as-of time by more than max_lag"
             + describeUndatedLoad();
     return Optional.ofNullable(
             findUncoveredPeriod(progress.getExportMicros(), startMicros, replays))
