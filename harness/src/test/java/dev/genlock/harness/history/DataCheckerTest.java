@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are in seconds. Each view generation follows the source generation with its number. */
 class DataCheckerTest {
@@ -393,6 +394,26 @@ class DataCheckerTest {
 
     assertThat(checkWithRead(12, NO_ROW)).isEmpty();
     assertThat(checkWithRead(12, createRow(10))).containsExactly(Promise.DATA_VERSION);
+  }
+
+  @Test
+  @ExpectedToFail("checker-misdates-retention-floor")
+  void firstLoadRemovesAFloorThatItMayPrecede() {
+    assertThat(checkLoadsAfterSlowRetentionChange(45)).isEmpty();
+  }
+
+  @Test
+  void firstLoadKeepsAFloorThatItFollows() {
+    assertThat(checkLoadsAfterSlowRetentionChange(51)).containsExactly(Promise.DATA_VERSION);
+  }
+
+  /** The change keeps a floor between 30 and 50, which the second load precedes. */
+  private List<Promise> checkLoadsAfterSlowRetentionChange(long firstAsOfSecond) {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    add(50, 70, new SetRetention(SOURCE, null), null);
+    load(80, 81, 1, firstAsOfSecond);
+    load(90, 91, 2, 5);
+    return check();
   }
 
   private List<Promise> check() {

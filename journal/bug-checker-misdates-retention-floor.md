@@ -1,0 +1,11 @@
+# The history checker dates a retention's floor too early
+
+**Found by** the simulator, in seed 140004912 at 43518751.
+
+**Symptom.** A correct load is reported as sealed below an earlier retention's floor.
+
+**Cause.** The call that lengthened the retention took 17 s, and the floor can date from any time within it. The first load of the unwritten source may therefore have removed it, but the checker uses only the start of the call.
+
+**Fix.** Open. `RetentionTimeline.addFirstLoad` must use the end of the call.
+
+**Test.** `DataCheckerTest.firstLoadRemovesAFloorThatItMayPrecede` is expected to fail.
