@@ -3,12 +3,14 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureReader;
+import dev.genlock.core.image.TimeLimits;
 import dev.genlock.simulator.machine.SimulatedHost;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The monotonic clock of a suspended machine stands still, and its wall clock does not. */
 class MachineSuspensionTest extends SourceClusterFixture {
@@ -54,6 +56,18 @@ class MachineSuspensionTest extends SourceClusterFixture {
     assertThat(awaitResult(read)).isIn("overwritten", "refused");
     runForMillis(2000);
     assertThat(awaitResult(readText())).isEqualTo("overwritten");
+  }
+
+  @Test
+  @ExpectedToFail("resumed-store-backdates-client-writes")
+  void resumedStoreDoesNotSetAClientsClockBack() {
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      store.getHost().findProcess().suspend(TimeUnit.MILLISECONDS.toNanos(800));
+      for (int millis = 0; millis < 3000; millis++) {
+        runForMillis(1);
+        assertThat(client.getClockSkewMicros()).isLessThan(TimeLimits.MAX_CLOCK_SKEW_MICROS);
+      }
+    }
   }
 
   @Test
