@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The monotonic clock of a suspended machine stands still, and its wall clock does not. */
 class MachineSuspensionTest extends SourceClusterFixture {
@@ -59,7 +58,6 @@ class MachineSuspensionTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("resumed-store-backdates-client-writes")
   void resumedStoreDoesNotSetAClientsClockBack() {
     for (SimulatedStoreServer store : cluster.storeServers) {
       store.getHost().findProcess().suspend(TimeUnit.MILLISECONDS.toNanos(800));

@@ -1,6 +1,7 @@
 package dev.genlock.store.lease;
 
 import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.TimeLimits;
 
 /**
  * The right to answer under {@code epoch} until {@code deadlineNanos} on this process's lease
@@ -9,13 +10,15 @@ import dev.genlock.core.image.LeaseTimes;
  *
  * @param readerDeadlineNanos until when commits are certain to wait for this process, so that its
  *     tables are current
+ * @param requestSuspendedNanos the total suspension time when the last granted request was sent
  */
 public record Lease(
     long epoch,
     long deadlineNanos,
     long readerDeadlineNanos,
     long anchorNanos,
-    long anchorClusterTimeMicros) {
+    long anchorClusterTimeMicros,
+    long requestSuspendedNanos) {
   public boolean isValid(long leaseNowNanos) {
     return deadlineNanos - leaseNowNanos > 0;
   }
@@ -26,6 +29,21 @@ public record Lease(
 
   public long getClusterTimeMicros(long nowNanos) {
     return anchorClusterTimeMicros + (nowNanos - anchorNanos) / 1000;
+  }
+
+  /** Returns whether the estimate of cluster time may be behind by more than clocks may differ. */
+  public boolean omitsSuspension(long suspendedNanos) {
+    return (suspendedNanos - requestSuspendedNanos) / 1000 > TimeLimits.MAX_CLOCK_SKEW_MICROS;
+  }
+
+  Lease withRequestSuspendedNanos(long suspendedNanos) {
+    return new Lease(
+        epoch,
+        deadlineNanos,
+        readerDeadlineNanos,
+        anchorNanos,
+        anchorClusterTimeMicros,
+        suspendedNanos);
   }
 
   /**
@@ -54,7 +72,8 @@ public record Lease(
             getLater(deadlineNanos, sentNanos + LeaseTimes.LEASE_NANOS),
             readerDeadlineNanos,
             nowNanos,
-            clusterTimeMicros)
+            clusterTimeMicros,
+            requestSuspendedNanos)
         .extendReading(sentNanos);
   }
 
@@ -64,7 +83,8 @@ public record Lease(
         deadlineNanos,
         getLater(readerDeadlineNanos, sentNanos + LeaseTimes.READER_LEASE_NANOS),
         anchorNanos,
-        anchorClusterTimeMicros);
+        anchorClusterTimeMicros,
+        requestSuspendedNanos);
   }
 
   private static long getLater(long firstNanos, long secondNanos) {

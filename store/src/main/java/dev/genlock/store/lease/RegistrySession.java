@@ -43,7 +43,9 @@ public final class RegistrySession {
   private final ReferenceClocks referenceClocks;
 
   /** On the lease clock. */
-  private final TreeMap<Long, Long> sentNanosByRequestId = new TreeMap<>();
+  private record SendTime(long leaseNanos, long suspendedNanos) {}
+
+  private final TreeMap<Long, SendTime> sendTimesByRequestId = new TreeMap<>();
 
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
@@ -97,7 +99,7 @@ public final class RegistrySession {
     nextRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     lastRequestNanos = loop.getNanoTime();
     long leaseNowNanos = loop.getLeaseNanoTime();
-    lease = new Lease(0, leaseNowNanos, leaseNowNanos, lastRequestNanos, 0);
+    lease = new Lease(0, leaseNowNanos, leaseNowNanos, lastRequestNanos, 0, 0);
     connections =
         new RegistryConnections(
             loop,
@@ -262,22 +264,24 @@ public final class RegistrySession {
       connections.sendHeartbeat(registration);
     } else {
       long requestId = nextRequestId++;
-      sentNanosByRequestId
+      sendTimesByRequestId
           .values()
-          .removeIf(sent -> leaseNowNanos - sent > 10 * LeaseTimes.LEASE_NANOS);
-      sentNanosByRequestId.put(requestId, leaseNowNanos);
+          .removeIf(sent -> leaseNowNanos - sent.leaseNanos > 10 * LeaseTimes.LEASE_NANOS);
+      SendTime sendTime = new SendTime(leaseNowNanos, leaseNowNanos - now);
+      sendTimesByRequestId.put(requestId, sendTime);
       connections.sendHeartbeat(listener.createLeaseRequest(requestId, !renewalWaiters.isEmpty()));
-      askWitnessesIfLate(leaseNowNanos);
+      askWitnessesIfLate(sendTime);
     }
     releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0, false);
     failAdminCalls(call -> now - call.deadlineNanos >= 0);
   }
 
-  private void askWitnessesIfLate(long leaseNowNanos) {
+  private void askWitnessesIfLate(SendTime sendTime) {
+    long leaseNowNanos = sendTime.leaseNanos;
     long ageNanos = leaseNowNanos - lease.readerDeadlineNanos() + LeaseTimes.READER_LEASE_NANOS;
     if (ageNanos > WITNESS_DELAY_NANOS && lease.isValid(leaseNowNanos)) {
       long requestId = nextRequestId++;
-      sentNanosByRequestId.put(requestId, leaseNowNanos);
+      sendTimesByRequestId.put(requestId, sendTime);
       connections.sendToAll(
           new NodeMessage.WitnessRequest(
               requestId, self.nodeId(), self.incarnation(), image.epoch()));
@@ -285,8 +289,9 @@ public final class RegistrySession {
   }
 
   private void handleWitnessGrant(RegistryMessage.WitnessGrant grant) {
-    Long sentNanos = sentNanosByRequestId.get(grant.requestId());
-    Long majoritySentNanos = sentNanos == null ? null : witnessGrants.record(grant, sentNanos);
+    SendTime sendTime = sendTimesByRequestId.get(grant.requestId());
+    Long majoritySentNanos =
+        sendTime == null ? null : witnessGrants.record(grant, sendTime.leaseNanos);
     if (majoritySentNanos != null) {
       lease = lease.extendReading(majoritySentNanos);
       listener.onLease(image, List.of());
@@ -355,8 +360,8 @@ public final class RegistrySession {
   }
 
   private void handleGrant(RegistryMessage.LeaseGrant grant) {
-    Long sentNanos = sentNanosByRequestId.remove(grant.requestId());
-    if (sentNanos == null) {
+    SendTime sendTime = sendTimesByRequestId.remove(grant.requestId());
+    if (sendTime == null) {
       return;
     }
     ImageReceiver.Received granted = receiver.acceptGrant(grant);
@@ -373,12 +378,14 @@ public final class RegistrySession {
     ClusterImage previous = image;
     image = granted.image();
     lease =
-        lease.renew(
-            image.epoch(),
-            sentNanos,
-            loop.getNanoTime(),
-            loop.getSuspendedNanos(),
-            grant.clusterTimeMicros());
+        lease
+            .renew(
+                image.epoch(),
+                sendTime.leaseNanos,
+                loop.getNanoTime(),
+                loop.getSuspendedNanos(),
+                grant.clusterTimeMicros())
+            .withRequestSuspendedNanos(sendTime.suspendedNanos);
     listener.onLease(previous, granted.deltas());
     releaseRenewalWaiters(
         waiter ->

@@ -30,7 +30,7 @@ final class ClientConnection implements FrameHandler {
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   /** Has epoch 0, because the epochs of this cluster would mislead the client of another. */
-  private static final ServingView FOREIGN_VIEW = new ServingView(new Lease(0, 0, 0, 0, 0));
+  private static final ServingView FOREIGN_VIEW = new ServingView(new Lease(0, 0, 0, 0, 0, 0));
 
   final Subscription subscription = new Subscription();
 
@@ -145,9 +145,11 @@ final class ClientConnection implements FrameHandler {
     long updateEpoch = subscription.updateEpoch;
     Lease lease = service.getView().getLease();
     long nowNanos = connection.getLoop().getNanoTime();
+    long suspendedNanos = connection.getLoop().getSuspendedNanos();
     if (updateEpoch == 0
         || subscription.hasOutdatedTopology
-        || !lease.mayRead(nowNanos + connection.getLoop().getSuspendedNanos())) {
+        || lease.omitsSuspension(suspendedNanos)
+        || !lease.mayRead(nowNanos + suspendedNanos)) {
       return false;
     }
     sendQueuedFrames();

@@ -199,6 +199,8 @@ public final class ClientService {
           resolve.minimumEpoch() > epoch
               || resolve.keys().stream()
                   .anyMatch(key -> subscriptions.getState(key).refusal() != null);
+      case ClientRequest.Ping _ ->
+          session.hasLease() && session.getLease().omitsSuspension(loop.getSuspendedNanos());
       case ClientRequest.ResolveSource _, ClientRequest.ResolveView _, ClientRequest.RenewLease _ ->
           true;
       default -> false;

@@ -96,7 +96,7 @@ final class WarmupData {
             new AtomicLong());
     long deadlineNanos = nowNanos + LEASE_NANOS;
     return new ServingView(
-        new Lease(1, deadlineNanos, deadlineNanos, nowNanos, 0),
+        new Lease(1, deadlineNanos, deadlineNanos, nowNanos, 0, 0),
         ServingRoutes.EMPTY.withChanges(Map.of(ROUTE_ID, route)),
         new ShardState[][] {shards});
   }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class LeaseTest {
   private static final long SECOND = 1_000_000_000L;
-  private static final Lease NONE = new Lease(0, 0, 0, 0, 0);
+  private static final Lease NONE = new Lease(0, 0, 0, 0, 0, 0);
 
   @Test
   void leasesCountFromTheRequestAndNotFromTheGrant() {

@@ -137,7 +137,7 @@ class FeatureSelectionTest {
             new AtomicLong());
     long deadlineNanos = loop.getNanoTime() + 1_000_000;
     return new ServingView(
-        new Lease(1, deadlineNanos, deadlineNanos, loop.getNanoTime(), 0),
+        new Lease(1, deadlineNanos, deadlineNanos, loop.getNanoTime(), 0, 0),
         ServingRoutes.EMPTY.withChanges(Map.of((long) VIEW_ID, route)),
         new ShardState[][] {{shard}});
   }

@@ -60,7 +60,7 @@ class RouteIndexTest {
     RouteIndex index = new RouteIndex(_ -> null);
     Map<Long, Admission> expected = new HashMap<>();
     ClusterImage image = ClusterImage.EMPTY;
-    Lease lease = new Lease(0, 0, 0, 0, 0);
+    Lease lease = new Lease(0, 0, 0, 0, 0, 0);
     for (int step = 0; step < 2000; step++) {
       long nowNanos = step * LeaseTimes.LEASE_NANOS / 20;
       ClusterImage previous = image;
@@ -70,7 +70,7 @@ class RouteIndexTest {
         image = image.apply(deltas.getLast());
       }
       index.applyDeltas(previous, lease, deltas, image, nowNanos);
-      lease = new Lease(image.epoch(), nowNanos + LeaseTimes.LEASE_NANOS, 0, 0, 0);
+      lease = new Lease(image.epoch(), nowNanos + LeaseTimes.LEASE_NANOS, 0, 0, 0, 0);
 
       addAdmissions(expected, image, lease);
       expected.values().removeIf(admission -> !admission.lease.isValid(nowNanos));
@@ -162,7 +162,7 @@ class RouteIndexTest {
       editor.deployments.put(new Deployment("eta", null, List.of(route)));
       ClusterImage previous = image;
       image = image.apply(editor.toDelta());
-      index.applyDeltas(previous, new Lease(0, 0, 0, 0, 0), List.of(editor.toDelta()), image, 0);
+      index.applyDeltas(previous, new Lease(0, 0, 0, 0, 0, 0), List.of(editor.toDelta()), image, 0);
       if (route.equals(routes.getFirst())) {
         index.getRoutes().findRoute(route.id()).lastReadMicros.set(7);
       }
