@@ -26,12 +26,22 @@ final class RetentionTimeline {
     }
   }
 
-  /** Adds a load that began before the source had a write. It removes a floor that it precedes. */
+  /**
+   * Adds a load that began before the source had a write. If it may precede a floor that a longer
+   * retention has kept, it removes all such floors.
+   */
   void addFirstLoad(DataCall.Replace load) {
+    boolean mayPrecedeFloor = false;
     for (int index = firstFloorIndex + 1; index < changes.size(); index++) {
-      long changeNanos = changes.get(index).invokeNanos();
-      if (changeNanos < load.stagedNanos() && load.asOfMicros() < getKeptFloorMicros(index)) {
-        firstFloorIndex = index;
+      Operation change = changes.get(index);
+      if (change.invokeNanos() < load.stagedNanos()
+          && getKeptFloorMicros(index) != Long.MIN_VALUE) {
+        long latestMicros =
+            Math.min(change.completeNanos(), load.stagedNanos()) / 1000 + errorMicros;
+        mayPrecedeFloor |= load.asOfMicros() < getFloorMicros(index - 1, latestMicros);
+        if (mayPrecedeFloor) {
+          firstFloorIndex = index;
+        }
       }
     }
   }

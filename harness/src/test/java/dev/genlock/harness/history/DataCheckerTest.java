@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are in seconds. Each view generation follows the source generation with its number. */
 class DataCheckerTest {
@@ -298,6 +297,7 @@ class DataCheckerTest {
   @Test
   void reportsSnapshotFromBeforeTheFloorOfAnEarlierRetention() {
     add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    push(2, createRow(1), 0);
     add(32, 33, new SetRetention(SOURCE, null), null);
     load(40, 41, 1, 12);
     assertThat(check()).isEmpty();
@@ -397,7 +397,6 @@ class DataCheckerTest {
   }
 
   @Test
-  @ExpectedToFail("checker-misdates-retention-floor")
   void firstLoadRemovesAFloorThatItMayPrecede() {
     assertThat(checkLoadsAfterSlowRetentionChange(45)).isEmpty();
   }
