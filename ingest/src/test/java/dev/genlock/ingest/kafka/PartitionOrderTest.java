@@ -227,6 +227,20 @@ class PartitionOrderTest {
   }
 
   @Test
+  @ExpectedToFail("old-checkpoint-loses-delete")
+  void deleteSupersedesALaterCreatedTimeOfTheEarlierReleaseBeforeTheClusterUpgrade() {
+    PartitionFixture partition = new PartitionFixture(true);
+    partition.setOffsetOrderSupported(false);
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, MICROS, MICROS + 60_000_000));
+    partition.removeCheckpointMarkers();
+    partition.restartNode();
+
+    copyWithRestarts(partition, new LogRecord("a", MILLIS, null, null));
+
+    assertThat(partition.readValues()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("replayed-old-delete-undoes-push")
   void replayOfADeleteOfTheEarlierReleaseUndoesNoPush() {
     PartitionFixture partition = new PartitionFixture(false);
