@@ -7,7 +7,7 @@ These changes followed failures. The first three have been narrowed since.
 | Lasting cuts in a quarter of the seeds (37fd2c6b) | Their quiet period starts 40 s after the other faults instead of 15 s, and fewer seeds stop their calls early. The rule trusts the system's own roster. Each such seed now also runs without its cut, under the earlier rules, so the cut only adds a check. Its exemption still reads the roster. |
 | The checker exempts the first load of an unwritten source from the retention floor (66ceafbc) | Slightly wider than the product's rule. Now only a lengthened retention's floor is exempt, and an unacknowledged write that a read returned counts as a write. After [a false violation](bug-checker-misdates-retention-floor.md), a floor may lie anywhere within its call. |
 | `InFlightRowsTest.primarysDiskStalls` expects the exclusion after the documented 4 s instead of 3 s (387e948c) | Reads are checked for longer, but the exclusion may be later. It came within 3 s only when a random change of the operator happened to fall into the stall. The 3 s are [restored](bug-stalled-disk-is-excluded-late.md). |
-| `VerifyEndToEndTest` accepts failed reads (e7b0e92b) | As strict as before, but the new rule of `genlock verify` has never completed a run on real processes. |
+| `VerifyEndToEndTest` accepts failed reads (e7b0e92b) | As strict as before, but no [full run](bug-verify-ignores-failed-reads.md#runs-on-four-cores) of `genlock verify` has passed under its new rule. |
 
 `IngestRoleEndToEndTest.compressedBacklogThatExceedsTheHeapIsRead` now allows 60 s for each advance of the checkpoint instead of in total. An independent reviewer found it as strict on its subject, but without a total deadline.
 
