@@ -7,6 +7,7 @@ import dev.genlock.registry.catalog.ContinuityHistory.Faults;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the gate with an oracle. {@code -Dgenlock.continuity.seeds=N} runs more histories. */
 class ContinuityOracleTest {
@@ -39,6 +40,12 @@ class ContinuityOracleTest {
     LongStream.range(0, SEED_COUNT)
         .parallel()
         .forEach(seed -> new StreamStartHistory(seed).runSteps());
+  }
+
+  @Test
+  @ExpectedToFail("gate-differs-from-start-oracle")
+  void gateMatchesTheRecordsOfAKnownFailingSeed() {
+    new StreamStartHistory(15549).runSteps();
   }
 
   @Test

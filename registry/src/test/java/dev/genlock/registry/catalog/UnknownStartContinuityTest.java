@@ -253,6 +253,36 @@ class UnknownStartContinuityTest extends DataVersionFixture {
   }
 
   @Test
+  @ExpectedToFail("evicted-job-hides-late-start")
+  void evictionOfAnUnrelatedSessionBeforeTheFirstLoadKeepsALateStart() {
+    applySource("none");
+    sendCheckpoint("unrelated", 0, null);
+    call(new CloseWriter("stats", 1, "unrelated", openSession("unrelated")));
+    sendCheckpoint("task", 60, getNow());
+    for (int index = 0; index < 256; index++) {
+      call(new CloseWriter("stats", 1, "job" + index, openSession("job" + index)));
+    }
+
+    replace(1, getNow().minus(HOUR));
+
+    assertGap("was first read at position 60");
+  }
+
+  @Test
+  @ExpectedToFail("first-heartbeat-makes-false-gap")
+  void sessionThatReadsFromPositionZeroAfterAHeartbeatLeavesNoGap() {
+    applyAndLoadOldSnapshot();
+    call(
+        new CheckpointWriter(
+            "stats", 1, "task", openSession("task"), Map.of(), null, List.of(), 0, null));
+
+    sendCheckpoint("task", 0, null);
+    sendCheckpoint("task", 60, null);
+
+    assertGateOpen();
+  }
+
+  @Test
   void statedTimeStaysOutOfTheLogBelowClusterVersion3() {
     host.resetImage(ClusterVersion.INITIAL);
     applySource("none");
