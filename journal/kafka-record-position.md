@@ -21,7 +21,7 @@ The options below were weighed by reasoning, except where a test is named.
 | Two topics, a recreated topic, added partitions | Stop before the first write. The registry keeps the names of all partitions that were ever checkpointed, so a new or closed writer is covered too. | Switching to timestamps automatically: two nodes would switch at different records. |
 | Records without a key, in several partitions | Their tie value is the timestamp. That is still a function of the record, because the partition count is fixed under `offset`. | Stopping: the console producer sends such records, and 0.3.0 ordered them by timestamp. |
 | A record key that is not the entity key | Without a declared `tie_order`, stop before that row. | The table below alone, which missed an entity after a restart. |
-| One record key in two partitions, or a wrong declaration of `offset` | A table of 65,536 recent keys finds an entity in two partitions, and the checkpoint remembers it. It is not exact: an entity that returns only after many others, or after a restart, is missed. | A partition tag in each row, with the store reporting ties across tags. It is exact, but the store would have to refuse a row, so writes would no longer commute. |
+| One record key in two partitions, or a wrong declaration of `offset` | [A partition tag in each row](partition-tags.md), which the primary compares. | A table of 65,536 recent keys, which was built first. It missed an entity that returned after many others, or after a restart. |
 | Leaving `offset` | Read again from the offsets of the watermark. A saved record after them may be newer than an unread one of another partition, and would otherwise keep the tie value 0. | Reading again from the start, which lags for the whole retention. |
 
 A topic with both `_created_time` and records without a value fitted no mode, so its refusal had no remedy. `--ignore-created-time` is that remedy.

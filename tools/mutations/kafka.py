@@ -9,6 +9,19 @@ def create_mutation(name: str, class_name: str, original: str, changed: str, tes
 
 MUTATIONS = [
     create_mutation(
+        "partition-tag",
+        "RecordPositioner",
+        "PartitionTags.encodePartition(record.partition())",
+        "PartitionTags.NONE",
+        "RecordOrderTest",
+    ),
+    Mutation(
+        "kafka-other-partition-is-refused",
+        [("RowMerger", "return conflict != null;", "return false;")],
+        "store",
+        "StreamRowTest",
+    ),
+    create_mutation(
         "checkpoint-waits-for-rows", "TopicPass", "pipeline.flush();", "", "IngestModelTest"
     ),
     create_mutation(

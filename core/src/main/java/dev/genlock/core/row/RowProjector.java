@@ -35,7 +35,8 @@ public final class RowProjector {
               size,
               StreamOrigin.getOrderMicros(row, offset, length),
               StreamOrigin.getTieValue(row, offset, length),
-              StreamOrigin.getRecordOffset(row, offset));
+              StreamOrigin.getRecordOffset(row, offset),
+              StreamOrigin.getPartitionTag(row, offset));
       size = output.length;
     }
     if (RowTrailer.isPresent(row, offset)) {

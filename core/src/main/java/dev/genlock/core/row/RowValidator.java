@@ -74,8 +74,10 @@ final class RowValidator {
     int fieldSize = StreamOrigin.getFieldSize(row, offset);
     if (length < RowHeader.SOURCE_HEADER_SIZE + fieldSize
         || StreamOrigin.getRecordOffset(row, offset) < 0
+        || StreamOrigin.getRecordOffset(row, offset) > StreamOrigin.MAX_OFFSET
+        || StreamOrigin.getPartitionTag(row, offset) >= PartitionTags.COUNT
         || !Timestamps.isInRange(StreamOrigin.getOrderMicros(row, offset, length))) {
-      throw createError("its stream origin is truncated, or its offset or order time out of range");
+      throw createError("its stream origin is truncated, or has a field out of range");
     }
     return fieldSize;
   }

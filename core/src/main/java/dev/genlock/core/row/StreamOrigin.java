@@ -1,6 +1,7 @@
 package dev.genlock.core.row;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The position of a source row that comes from a record of an ordered log, such as a Kafka
@@ -8,17 +9,23 @@ import java.util.Arrays;
  *
  * <pre>
  * in place of the created time:
- *   long  the offset times 4, plus 1 if the row has a tie value, plus 2 if it has an order time
+ *   long  from the lowest bit:
+ *           1 bit   the row has a tie value
+ *           1 bit   the row has an order time
+ *           4 bits  the width of the partition tag
+ *           the {@link PartitionTags partition tag}, and then the offset
  * after the values, before any {@link RowTrailer}:
  *   long  the order time, unless it is the event time
  *   long  the tie value, unless it is 0
  * </pre>
  */
 public final class StreamOrigin {
-  public static final long MAX_OFFSET = Long.MAX_VALUE >> 2;
+  public static final long MAX_OFFSET = Long.MAX_VALUE >> 19;
   public static final int MAX_FIELD_SIZE = 2 * Long.BYTES;
 
-  private static final int OFFSET_SHIFT = 2;
+  private static final int WIDTH_SHIFT = 2;
+  private static final int WIDTH_MASK = 15;
+  private static final int TAG_SHIFT = 6;
   private static final int TIE_BIT = 1;
   private static final int ORDER_TIME_BIT = 2;
 
@@ -38,6 +45,18 @@ public final class StreamOrigin {
    */
   public static byte[] markRow(
       byte[] row, int length, long orderMicros, long tieValue, long recordOffset) {
+    return markRow(row, length, orderMicros, tieValue, recordOffset, PartitionTags.NONE);
+  }
+
+  /** Like {@link #markRow(byte[], int, long, long, long)}, with one of {@link PartitionTags}. */
+  public static byte[] markRow(
+      byte[] row,
+      int length,
+      long orderMicros,
+      long tieValue,
+      long recordOffset,
+      int partitionTag) {
+    Objects.checkIndex(partitionTag, PartitionTags.COUNT);
     if (recordOffset < 0 || recordOffset > MAX_OFFSET) {
       throw new IllegalArgumentException(
           "recordOffset is %d; expected 0 to %d".formatted(recordOffset, MAX_OFFSET));
@@ -47,8 +66,11 @@ public final class StreamOrigin {
             | (tieValue == 0 ? 0 : TIE_BIT);
     byte[] result = Arrays.copyOf(row, length + Long.BYTES * Integer.bitCount(bits));
     result[RowHeader.FLAGS_OFFSET] |= RowHeader.STREAM_FLAG;
+    int tagWidth = Integer.SIZE - Integer.numberOfLeadingZeros(partitionTag);
     LittleEndian.putLong(
-        result, RowHeader.CREATED_TIME_OFFSET, recordOffset << OFFSET_SHIFT | bits);
+        result,
+        RowHeader.CREATED_TIME_OFFSET,
+        (recordOffset << tagWidth | partitionTag) << TAG_SHIFT | tagWidth << WIDTH_SHIFT | bits);
     if ((bits & ORDER_TIME_BIT) != 0) {
       LittleEndian.putLong(result, length, orderMicros);
     }
@@ -64,7 +86,22 @@ public final class StreamOrigin {
 
   /** Returns the offset of the record of a row that has stream origin. */
   public static long getRecordOffset(byte[] row, int offset) {
-    return LittleEndian.getLong(row, offset + RowHeader.CREATED_TIME_OFFSET) >> OFFSET_SHIFT;
+    return getOffsetField(row, offset) >> (TAG_SHIFT + getTagWidth(row, offset));
+  }
+
+  /** Returns the row's tag, which is {@link PartitionTags#NONE} for a row of another origin. */
+  public static int getPartitionTag(byte[] row, int offset) {
+    return isPresent(row, offset)
+        ? (int) (getOffsetField(row, offset) >> TAG_SHIFT) & ((1 << getTagWidth(row, offset)) - 1)
+        : PartitionTags.NONE;
+  }
+
+  private static long getOffsetField(byte[] row, int offset) {
+    return LittleEndian.getLong(row, offset + RowHeader.CREATED_TIME_OFFSET);
+  }
+
+  private static int getTagWidth(byte[] row, int offset) {
+    return (row[offset + RowHeader.CREATED_TIME_OFFSET] >> WIDTH_SHIFT) & WIDTH_MASK;
   }
 
   /** Returns the tie value, which is 0 for a row of another origin. */

@@ -1,6 +1,7 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.client.WriteResult;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowPosition;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * Writes positioned rows in blocks, several at a time. Their order does not matter. Not
@@ -145,10 +147,19 @@ final class BlockPipeline {
     return result;
   }
 
+  /** Throws the store's own error, such as that for an entity in two partitions. */
+  private static WriteResult awaitResult(PendingWrite write) {
+    try {
+      return write.result().join();
+    } catch (CompletionException error) {
+      throw error.getCause() instanceof GenlockException cause ? cause : error;
+    }
+  }
+
   private void finishOldestWrite() {
     PendingWrite write = pendingWrites.removeFirst();
     List<SuspectRow> suspects =
-        write.result().join().supersededRowCount() > 0
+        awaitResult(write).supersededRowCount() > 0
             ? write.block().suspectRows
             : write.block().rowsAfterPendingRecord;
     if (suspects.isEmpty()) {

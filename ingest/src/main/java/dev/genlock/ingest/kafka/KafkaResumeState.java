@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param partitions by partition number
  * @param startFromMicros the {@code --start-from} of the first start, or null
  * @param tieOrder that of the rows that were written last
- * @param offsetOrderViolation why {@code tie_order: offset} cannot order this input, or null
  * @param decoderState see {@link RecordDecoder#getState}
  */
 record KafkaResumeState(
@@ -26,7 +25,6 @@ record KafkaResumeState(
     Interval interval,
     @Nullable Long startFromMicros,
     TieOrder tieOrder,
-    @Nullable String offsetOrderViolation,
     int decoderState) {
   private static final byte FORMAT = 1;
 

@@ -63,10 +63,9 @@ final class RecordProcessor {
       }
       bytes = positioner.positionRow(record, row);
     } catch (AmbiguousRecordException error) {
-      String problem = String.valueOf(error.getMessage());
-      if (positioner.getOffsetOrderViolation() == null) {
-        problem = RecordStopException.addSkipRemedy(problem, record.partition(), record.offset());
-      }
+      String problem =
+          RecordStopException.addSkipRemedy(
+              String.valueOf(error.getMessage()), record.partition(), record.offset());
       throw createStop(record, problem, Progress.UP_TO_RECORD);
     } catch (MissingColumnException error) {
       handleMissingColumn(record, cursor, error);

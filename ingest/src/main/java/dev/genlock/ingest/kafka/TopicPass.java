@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.kafka.KafkaResumeState.Partition;
 import dev.genlock.ingest.kafka.RecordSource.LogRange;
@@ -34,7 +35,6 @@ final class TopicPass {
   private final @Nullable String earlierViolation;
   private final List<PartitionCursor> cursors = new ArrayList<>();
   private final IntervalTracker interval;
-  private final RecordPositioner positioner;
   private final BlockPipeline pipeline;
   private final RecordProcessor processor;
   private Topic topic;
@@ -56,7 +56,8 @@ final class TopicPass {
             context.metrics().losses());
     createCursors(state);
     context.decoder().restoreState(state.decoderState());
-    positioner = new RecordPositioner(context.settings(), tieOrder, cursors.size());
+    RecordPositioner positioner =
+        new RecordPositioner(context.settings(), tieOrder, cursors.size());
     pipeline =
         new BlockPipeline(
             context.settings(), context.source().id(), context.sink(), context.metrics());
@@ -84,9 +85,7 @@ final class TopicPass {
   }
 
   private @Nullable String findViolation(KafkaResumeState state) {
-    if (state.offsetOrderViolation() != null) {
-      return state.offsetOrderViolation();
-    } else if (state.tieOrder() != TieOrder.OFFSET) {
+    if (state.tieOrder() != TieOrder.OFFSET) {
       return "earlier records were saved under another tie_order";
     } else if (!state.topicId().equals(topic.id())) {
       return "topic %s replaces %s".formatted(topic.id(), state.topicId());
@@ -133,8 +132,7 @@ final class TopicPass {
             ? findViolationByOthers(context.sink().getKnownPartitions())
             : earlierViolation;
     if (tieOrder == TieOrder.OFFSET && violation != null) {
-      throw GenlockException.invalidArgument(
-          RecordPositioner.describeViolation(context.settings(), violation));
+      throw PartitionTags.createRefusal(context.settings().source().name(), violation);
     }
   }
 
@@ -265,7 +263,6 @@ final class TopicPass {
         captured,
         startFromMicros,
         tieOrder,
-        earlierViolation == null ? positioner.getOffsetOrderViolation() : earlierViolation,
         context.decoder().getState());
   }
 }

@@ -7,6 +7,8 @@ import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
@@ -117,7 +119,9 @@ final class MemoryGeneration {
     return true;
   }
 
-  private WriteResult saveBlock(byte[] block) {
+  /** As a primary does, it fails after it has saved the rows that have no conflict. */
+  private void saveBlock(byte[] block, CompletableFuture<WriteResult> result) {
+    GenlockException refusal = null;
     long rowCount = 0;
     long supersededCount = 0;
     for (RowBlockReader reader = new RowBlockReader(block, 0, block.length);
@@ -127,9 +131,20 @@ final class MemoryGeneration {
       byte[] row =
           Arrays.copyOfRange(
               block, reader.getRowOffset(), reader.getRowOffset() + reader.getRowLength());
-      supersededCount += saveRow(key, row) ? 0 : 1;
+      byte[] stored = rows.get(key);
+      GenlockException conflict =
+          stored == null ? null : PartitionTags.findConflict(DEFINITION.name(), row, 0, stored, 0);
+      if (conflict == null) {
+        supersededCount += saveRow(key, row) ? 0 : 1;
+      } else {
+        refusal = conflict;
+      }
     }
-    return new WriteResult(rowCount, supersededCount);
+    if (refusal == null) {
+      result.complete(new WriteResult(rowCount, supersededCount));
+    } else {
+      result.completeExceptionally(refusal);
+    }
   }
 
   private final class LazyFuture<T> extends CompletableFuture<T> {
@@ -188,7 +203,7 @@ final class MemoryGeneration {
       @Override
       public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
         CompletableFuture<WriteResult> result = new LazyFuture<>();
-        pendingBlocks.add(() -> result.complete(saveBlock(rowBlock)));
+        pendingBlocks.add(() -> saveBlock(rowBlock, result));
         return result;
       }
 

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests which record of a key wins, and that each stop repeats until its remedy is applied. */
 class RecordOrderTest extends IngestFixture {
@@ -182,9 +181,6 @@ class RecordOrderTest extends IngestFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "entity-in-two-partitions-is-missed",
-      withExceptions = AssertionError.class)
   void keyThatMovesToAnotherPartitionAfterARestartStopsTheNode() {
     topic.growTo(2);
     topic.append(0, MILLIS, "a", formatRow("a", MICROS, 1));
@@ -192,6 +188,12 @@ class RecordOrderTest extends IngestFixture {
     topic.append(1, MILLIS + 1, "a", formatRow("a", MICROS, 2));
 
     assertStops(TIMESTAMP_LINE);
+    assertThatThrownBy(() -> runNode("other")).hasMessageContaining(TIMESTAMP_LINE);
+    assertThat(generation.readValue("a")).isEqualTo(1);
+    generation.setTieOrder(TieOrder.TIMESTAMP);
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(2);
   }
 
   @Test

@@ -294,7 +294,6 @@ class StatedIntervalTest extends IngestFixture {
             new KafkaResumeState.Interval(large, large, large, null, large),
             large,
             TieOrder.OFFSET,
-            null,
             0);
 
     assertThat(state.encode().length).isLessThan(512 << 10);

@@ -1,7 +1,10 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.table.Table;
@@ -15,6 +18,7 @@ final class RowMerger {
   private final GenerationIndex generations;
   private final DataVersionRouter router;
   private final EntryBuilder entry;
+  private final RowSlice storedRow = new RowSlice();
 
   RowMerger(GenerationIndex generations, DataVersionRouter router, EntryBuilder entry) {
     this.generations = generations;
@@ -49,7 +53,7 @@ final class RowMerger {
       // A copied or fed generation may have been retired since the row was expanded.
       IndexedSource source = findSource(write, id);
       DataVersionRouter.Result result =
-          source == null || next.getRowLength() == 0
+          source == null || next.getRowLength() == 0 || refuseConflict(state, write, source, next)
               ? DataVersionRouter.Result.SAVED
               : router.addRow(state, write.kind, source, next, nowMicros);
       if (!RowExpander.isProjection(next.getTableId())) {
@@ -62,6 +66,41 @@ final class RowMerger {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code row} has no order against a stored row of its key, in which case {@code
+   * write} fails. The stored row stays, so each replay of {@code row} fails too.
+   */
+  private boolean refuseConflict(
+      ShardState state, Write write, IndexedSource source, RowBlockReader row) {
+    if ((write.kind != Write.Kind.MERGE && write.kind != Write.Kind.PUSH)
+        || StreamOrigin.getPartitionTag(row.getBuffer(), row.getRowOffset())
+            == PartitionTags.NONE) {
+      return false;
+    }
+    GenlockException conflict = findConflict(state, source, source.getId(), row);
+    if (conflict == null && source.staged() != null) {
+      conflict = findConflict(state, source, TableIds.toStaged(source.getId()), row);
+    }
+    if (write.refusal == null) {
+      write.refusal = conflict;
+    }
+    return conflict != null;
+  }
+
+  private @Nullable GenlockException findConflict(
+      ShardState state, IndexedSource source, int tableId, RowBlockReader row) {
+    if (!entry.findCurrentRow(state, tableId, row.computeKeyHash(), row)) {
+      return null;
+    }
+    entry.getCurrentRow(storedRow);
+    return PartitionTags.findConflict(
+        source.generation().definition().name(),
+        row.getBuffer(),
+        row.getRowOffset(),
+        storedRow.bytes,
+        storedRow.offset);
   }
 
   /**

@@ -30,6 +30,9 @@ final class Write {
   /** The indexes of the merged rows that lost to a row with equal times, only by their bytes. */
   final BitSet tiedRows = new BitSet(0);
 
+  /** Why a row was left out, or null. The write then fails, once its other rows are saved. */
+  @Nullable GenlockException refusal;
+
   /** The offset and the index of the first row that is in no entry yet. */
   int offset;
 
@@ -153,6 +156,6 @@ final class Write {
 
   void complete(@Nullable GenlockException failure) {
     tiedRows.stream().forEach(index -> supersededRows.set(rowIndex + index));
-    callback.onDone(supersededRows, failure);
+    callback.onDone(supersededRows, failure == null ? refusal : failure);
   }
 }

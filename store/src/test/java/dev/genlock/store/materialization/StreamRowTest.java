@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.StreamOrigin;
@@ -151,6 +152,61 @@ class StreamRowTest {
 
     shard.send(shard.prepareCorrection(3, new Row(1, 800, 3.0)));
     assertThat(shard.read(1)).isEqualTo(3.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void recordOfAnotherPartitionIsRefusedUntilItHasNoTag(int offset) {
+    write(encodeTaggedRecord(SOURCE_ID, 0, 5, 1.0));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertRefused(encodeTaggedRecord(SOURCE_ID, 4095, offset, 2.0), "in partition 4095");
+    }
+    assertThat(shard.read(1)).isEqualTo(1.0);
+    assertThat(write(encodeTaggedRecord(SOURCE_ID, 0, 6, 3.0))).isTrue();
+    assertThat(write(encodeRecord(0, 7, 4.0))).isTrue();
+  }
+
+  @Test
+  void fedGenerationRefusesARecordOfAnotherPartition() {
+    write(encodeTaggedRecord(SOURCE_ID, 0, 5, 1.0));
+    shard.addSource(3, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
+
+    assertRefused(encodeTaggedRecord(3, 1, 9, 2.0), "in partition 1");
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void stagedVersionRefusesARecordOfAnotherPartition() {
+    shard.replace(950);
+    shard.beginLoad(800);
+    write(encodeTaggedRecord(SOURCE_ID, 0, 5, 1.0));
+
+    assertRefused(encodeTaggedRecord(SOURCE_ID, 1, 9, 2.0), "in partition 1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "hidden-partition-tie-is-missed", withExceptions = AssertionError.class)
+  void recordOfAnotherPartitionIsRefusedWhileALoadHidesBoth() {
+    shard.replace(950);
+    write(encodeTaggedRecord(SOURCE_ID, 0, 5, 1.0));
+
+    assertRefused(encodeTaggedRecord(SOURCE_ID, 1, 9, 2.0), "in partition 1");
+  }
+
+  private byte[] encodeTaggedRecord(int sourceId, int partition, long offset, double x) {
+    int tag = PartitionTags.encodePartition(partition);
+    return shard.editRows(
+        shard.encodeRows(sourceId, new Row(1, 900, x)),
+        row -> StreamOrigin.markRow(row, row.length, START_MICROS, 0, offset, tag));
+  }
+
+  private void assertRefused(byte[] block, String expectedPartition) {
+    ShardFixture.Result result = shard.submit(Write.Kind.MERGE, 0, block);
+    shard.runUntilIdle();
+    assertThat(result.failure)
+        .isNotNull()
+        .hasMessageContainingAll("in partition 0 and " + expectedPartition, "tie_order: timestamp");
   }
 
   @Test

@@ -469,7 +469,7 @@ class RowTableTest {
     pushed[RowHeader.FLAGS_OFFSET] = RowHeader.SOURCE_FLAG;
     long template = Records.createTemplate(pushed, 0, pushed.length);
     byte[] key = new byte[8];
-    byte[] streamed = StreamOrigin.markRow(pushed, pushed.length, 0, 500_000_000);
+    byte[] streamed = StreamOrigin.markRow(pushed, pushed.length, 0, 30_000_000);
 
     assertThat(
             Records.getSize(

@@ -1,0 +1,57 @@
+package dev.genlock.core.row;
+
+import dev.genlock.core.error.GenlockException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tags that name the partition of a row whose {@link StreamOrigin} is ordered only against rows
+ * of that partition. A primary refuses a tagged row if its key holds a row with another tag.
+ */
+public final class PartitionTags {
+  /** The tag of a row that is ordered against every other row. */
+  public static final int NONE = 0;
+
+  /** The tag of the records without a key, whose timestamps order them against each other. */
+  public static final int KEYLESS = 1;
+
+  /** The number of tags. A topic has at most 4,096 partitions. */
+  static final int COUNT = 1 << 13;
+
+  private static final int FIRST_PARTITION_TAG = 2;
+
+  private PartitionTags() {}
+
+  public static int encodePartition(int partition) {
+    return FIRST_PARTITION_TAG + partition;
+  }
+
+  /** Returns the refusal of {@code row} if it has no order against {@code stored}, or else null. */
+  public static @Nullable GenlockException findConflict(
+      String sourceName, byte[] row, int rowOffset, byte[] stored, int storedOffset) {
+    int tag = StreamOrigin.getPartitionTag(row, rowOffset);
+    int storedTag = StreamOrigin.getPartitionTag(stored, storedOffset);
+    if (tag == NONE || storedTag == NONE || tag == storedTag) {
+      return null;
+    }
+    return createRefusal(
+        sourceName,
+        "one entity has records %s and %s, at offsets %d and %d"
+            .formatted(
+                describeTag(storedTag),
+                describeTag(tag),
+                StreamOrigin.getRecordOffset(stored, storedOffset),
+                StreamOrigin.getRecordOffset(row, rowOffset)));
+  }
+
+  /** Returns the error for an input that offsets cannot order, because of {@code violation}. */
+  public static GenlockException createRefusal(String sourceName, String violation) {
+    return GenlockException.invalidArgument(
+        ("%s, so offsets cannot order records of equal event time. Add the line"
+                + " \"tie_order: timestamp\" to source %s and apply it.")
+            .formatted(violation, sourceName));
+  }
+
+  private static String describeTag(int tag) {
+    return tag == KEYLESS ? "without a record key" : "in partition " + (tag - FIRST_PARTITION_TAG);
+  }
+}
