@@ -23,6 +23,7 @@ class FeatureStatus(enum.StrEnum):
     NOT_FOUND = "NOT_FOUND"
     STALE = "STALE"
     TRANSFORM_ERROR = "TRANSFORM_ERROR"
+    INCOMPLETE = "INCOMPLETE"
 
 
 _PRESENT = np.uint8(messages.FEATURE_STATUS_PRESENT)

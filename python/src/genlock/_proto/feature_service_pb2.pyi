@@ -14,12 +14,14 @@ class FeatureStatus(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     FEATURE_STATUS_NOT_FOUND: _ClassVar[FeatureStatus]
     FEATURE_STATUS_STALE: _ClassVar[FeatureStatus]
     FEATURE_STATUS_TRANSFORM_ERROR: _ClassVar[FeatureStatus]
+    FEATURE_STATUS_INCOMPLETE: _ClassVar[FeatureStatus]
 FEATURE_STATUS_UNSPECIFIED: FeatureStatus
 FEATURE_STATUS_PRESENT: FeatureStatus
 FEATURE_STATUS_NULL: FeatureStatus
 FEATURE_STATUS_NOT_FOUND: FeatureStatus
 FEATURE_STATUS_STALE: FeatureStatus
 FEATURE_STATUS_TRANSFORM_ERROR: FeatureStatus
+FEATURE_STATUS_INCOMPLETE: FeatureStatus
 
 class Values(_message.Message):
     __slots__ = ("type", "data", "data_offsets", "list_offsets")

@@ -3,6 +3,7 @@ package dev.genlock.aggregate;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.core.error.GenlockException.limitExceeded;
 
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package dev.genlock.aggregate;
 
+import dev.genlock.core.definition.AggregateFunction;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package dev.genlock.aggregate;
 
+import dev.genlock.core.definition.AggregateFunction;
 import java.util.Arrays;
 
 /**

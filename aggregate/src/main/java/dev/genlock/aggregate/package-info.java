@@ -13,9 +13,10 @@
  * }
  * }</pre>
  *
- * <p>{@link dev.genlock.aggregate.AggregateFunction} defines the results. An empty window gives 0
- * for counts and sums, an empty list for lists, and otherwise {@code NULL}. A failed expression,
- * NaN or an input out of range gives {@code TRANSFORM_ERROR} while its event is in the window.
+ * <p>{@link dev.genlock.core.definition.AggregateFunction} defines the results. An empty window
+ * gives 0 for counts and sums, an empty list for lists, and otherwise {@code NULL}. A failed
+ * expression, NaN or an input out of range gives {@code TRANSFORM_ERROR} while its event is in the
+ * window.
  *
  * <p>The caller evaluates expressions and filters, decides {@code STALE} and {@code INCOMPLETE},
  * and converts the result to the feature's declared type.

@@ -4,6 +4,7 @@ import static dev.genlock.core.definition.ValueType.FLOAT64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;

@@ -1,16 +1,16 @@
 package dev.genlock.aggregate;
 
-import static dev.genlock.aggregate.AggregateFunction.APPROX_DISTINCT;
-import static dev.genlock.aggregate.AggregateFunction.APPROX_PERCENTILE;
-import static dev.genlock.aggregate.AggregateFunction.COUNT;
-import static dev.genlock.aggregate.AggregateFunction.DECAYED_SUM;
-import static dev.genlock.aggregate.AggregateFunction.LAST_DISTINCT;
-import static dev.genlock.aggregate.AggregateFunction.MAX;
-import static dev.genlock.aggregate.AggregateFunction.MEAN;
-import static dev.genlock.aggregate.AggregateFunction.MIN;
-import static dev.genlock.aggregate.AggregateFunction.SUM;
-import static dev.genlock.aggregate.AggregateFunction.TOP_K;
-import static dev.genlock.aggregate.AggregateFunction.VARIANCE;
+import static dev.genlock.core.definition.AggregateFunction.APPROX_DISTINCT;
+import static dev.genlock.core.definition.AggregateFunction.APPROX_PERCENTILE;
+import static dev.genlock.core.definition.AggregateFunction.COUNT;
+import static dev.genlock.core.definition.AggregateFunction.DECAYED_SUM;
+import static dev.genlock.core.definition.AggregateFunction.LAST_DISTINCT;
+import static dev.genlock.core.definition.AggregateFunction.MAX;
+import static dev.genlock.core.definition.AggregateFunction.MEAN;
+import static dev.genlock.core.definition.AggregateFunction.MIN;
+import static dev.genlock.core.definition.AggregateFunction.SUM;
+import static dev.genlock.core.definition.AggregateFunction.TOP_K;
+import static dev.genlock.core.definition.AggregateFunction.VARIANCE;
 import static dev.genlock.core.definition.ValueType.FLOAT64;
 import static dev.genlock.core.definition.ValueType.INT64;
 import static dev.genlock.core.definition.ValueType.STRING;
@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.datadoghq.sketch.ddsketch.DDSketch;
 import com.datadoghq.sketch.ddsketch.DDSketches;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.Timestamps;
 import java.time.Duration;

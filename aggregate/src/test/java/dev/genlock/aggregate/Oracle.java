@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.dynatrace.hash4j.distinctcount.HyperLogLog;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -3,6 +3,7 @@ package dev.genlock.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.aggregate.Summary.ReadOutcome;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.FeatureStatus;
 import java.nio.ByteBuffer;

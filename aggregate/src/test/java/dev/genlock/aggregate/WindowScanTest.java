@@ -3,6 +3,7 @@ package dev.genlock.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.params.ParameterizedTest;

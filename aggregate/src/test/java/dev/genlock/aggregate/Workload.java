@@ -1,5 +1,6 @@
 package dev.genlock.aggregate;
 
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import java.math.BigDecimal;
 import java.time.Duration;

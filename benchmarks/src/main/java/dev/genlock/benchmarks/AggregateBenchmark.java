@@ -4,13 +4,13 @@ import static dev.genlock.benchmarks.BenchmarkEvents.END_MICROS;
 
 import dev.genlock.aggregate.Accumulator;
 import dev.genlock.aggregate.Aggregate;
-import dev.genlock.aggregate.AggregateFunction;
 import dev.genlock.aggregate.AggregateResult;
 import dev.genlock.aggregate.Event;
 import dev.genlock.aggregate.Summary;
 import dev.genlock.aggregate.VisibilitySweep;
 import dev.genlock.aggregate.Window;
 import dev.genlock.aggregate.WindowScan;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.ValueType;
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * fields, and then the features of each input. Leading ones that equal those of the previous row
  * may be left out. Not thread-safe.
  *
- * <p>A feature that names a STALE or failed argument takes that status, whatever its expression.
- * NULL and NOT_FOUND arguments are null in expressions. An argument with which they exceed the size
- * limit of a row counts as failed.
+ * <p>A feature that names a STALE, INCOMPLETE or failed argument takes that status, whatever its
+ * expression. NULL and NOT_FOUND arguments are null in expressions. An argument with which they
+ * exceed the size limit of a row counts as failed.
  */
 public final class RequestEvaluator {
   /** The statuses that an argument passes on, the strongest first. */
   private static final List<FeatureStatus> PROPAGATED_STATUSES =
-      List.of(FeatureStatus.STALE, FeatureStatus.TRANSFORM_ERROR);
+      List.of(FeatureStatus.STALE, FeatureStatus.INCOMPLETE, FeatureStatus.TRANSFORM_ERROR);
 
   private final RequestTransform transform;
   private final int[] features;

@@ -48,6 +48,9 @@ public final class ViewChecker {
    * @throws GenlockException naming the first feature that is invalid or exceeds a limit
    */
   public static ViewDefinition check(ViewDefinition view) {
+    if (view.isAggregate()) {
+      throw invalidArgument("view " + view.name() + ": windowed aggregates are not available yet");
+    }
     return view.withFeatures(
         new ViewChecker(Scope.of(view.source()), false).checkFeatures(view, Dialects.FIRST));
   }

@@ -131,8 +131,41 @@ public final class DefinitionDiff {
         Objects.toString(before.tieOrder(), null),
         Objects.toString(after.tieOrder(), null),
         false);
+    compareEvents(prefix, before.events(), after.events());
     compareValues(prefix + "description", before.description(), after.description(), false);
     compareValues(prefix + "owner", before.owner(), after.owner(), false);
+  }
+
+  private void compareEvents(
+      String prefix, @Nullable EventDefinition before, @Nullable EventDefinition after) {
+    compareValues(
+        prefix + "event_id",
+        before == null ? null : before.idField(),
+        after == null ? null : after.idField(),
+        true);
+    if (before == null || after == null) {
+      return;
+    }
+    compareValues(prefix + "groupings", formatGroupings(before), formatGroupings(after), true);
+    compareValues(
+        prefix + "max_idle",
+        Durations.format(before.maxIdle()),
+        Durations.format(after.maxIdle()),
+        false);
+  }
+
+  private static String formatGroupings(EventDefinition events) {
+    return events.groupings().stream().map(Grouping::listEntityNames).toList().toString();
+  }
+
+  private void compareAggregations(
+      String field, FeatureDefinition before, FeatureDefinition after) {
+    Map<String, String> oldValues = before.toCanonicalAggregation();
+    Map<String, String> newValues = after.toCanonicalAggregation();
+    Set<String> keys = new TreeSet<>(oldValues.keySet());
+    keys.addAll(newValues.keySet());
+    keys.forEach(
+        key -> compareValues(field + "." + key, oldValues.get(key), newValues.get(key), true));
   }
 
   private void compareFields(
@@ -158,6 +191,7 @@ public final class DefinitionDiff {
           oldField.expression(),
           newField.expression(),
           !oldField.toCanonicalExpression().equals(newField.toCanonicalExpression()));
+      compareAggregations(field, oldField, newField);
       compareDialects(field + ".dialect", oldField, newField);
       compareValues(field + ".description", oldField.description(), newField.description(), false);
     }
@@ -215,7 +249,8 @@ public final class DefinitionDiff {
     return field.type()
         + (field.length() == null ? "" : "[" + field.length() + "]")
         + (field.unit() == null ? "" : " (" + field.unit() + ")")
-        + (field.expression() == null ? "" : " = " + field.expression());
+        + (field.expression() == null ? "" : " = " + field.expression())
+        + (field.aggregation() == null ? "" : " " + field.toCanonicalAggregation());
   }
 
   private static String formatEntities(SourceDefinition source) {

@@ -55,8 +55,10 @@ public record DefinitionDocument(
     Map<String, SourceDefinition> sourcesByName = new LinkedHashMap<>();
     for (SourceDeclaration source : sources) {
       try {
-        List<EntityDefinition> keys = resolveEntities(source, entitiesByName, registered);
-        putUnique(sourcesByName, "source", source.name(), source.resolve(keys));
+        SourceDefinition resolved =
+            source.resolve(names -> resolveEntities(source, names, entitiesByName, registered));
+        // Constructing the other groupings checks them.
+        putUnique(sourcesByName, "source", source.name(), resolved.listGroupings().get(0));
       } catch (GenlockException e) {
         throw e.withContext(source.location());
       }
@@ -116,10 +118,11 @@ public record DefinitionDocument(
 
   private static List<EntityDefinition> resolveEntities(
       SourceDeclaration source,
+      List<String> names,
       Map<String, EntityDefinition> declared,
       DefinitionLookup registered) {
     List<EntityDefinition> result = new ArrayList<>();
-    for (String name : source.entities()) {
+    for (String name : names) {
       EntityDefinition entity =
           declared.containsKey(name) ? declared.get(name) : registered.findEntity(name);
       if (entity == null) {

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -39,6 +40,9 @@ public final class DefinitionParser {
           "name",
           "entities",
           "timestamp_field",
+          "event_id",
+          "groupings",
+          "max_idle",
           "initial_load",
           "max_lag",
           "retention",
@@ -51,11 +55,13 @@ public final class DefinitionParser {
   private static final List<String> COLUMN_KEYS =
       List.of("name", "type", "length", "unit", "description");
   private static final List<String> VIEW_KEYS =
-      List.of("name", "source", "max_staleness", "features", "description", "owner");
+      List.of("name", "source", "group_by", "max_staleness", "features", "description", "owner");
   private static final List<String> REQUEST_VIEW_KEYS =
       List.of("name", "request", "inputs", "features", "description", "owner");
   private static final List<String> FEATURE_KEYS =
       List.of("name", "type", "length", "unit", "expression", "dialect", "description");
+  private static final List<String> VIEW_FEATURE_KEYS =
+      Stream.concat(FEATURE_KEYS.stream(), AggregateParser.FEATURE_KEYS.stream()).toList();
 
   private DefinitionParser() {}
 
@@ -132,7 +138,8 @@ public final class DefinitionParser {
         checkComments(fileName, scalar, lines);
       }
       followsExpressionKey =
-          event instanceof ScalarEvent scalar && scalar.getValue().equals("expression");
+          event instanceof ScalarEvent scalar
+              && (scalar.getValue().equals("expression") || scalar.getValue().equals("filter"));
     }
   }
 
@@ -182,22 +189,32 @@ public final class DefinitionParser {
   }
 
   private static SourceDeclaration parseSource(YamlMapping source) {
+    SourceDeclaration.Events events = AggregateParser.parseEvents(source);
+    SourceDeclaration.GroupingDeclaration first =
+        events != null
+            ? events.groupings().get(0)
+            : new SourceDeclaration.GroupingDeclaration(
+                source.getTexts("entities"),
+                source.hasValue("retention") ? parseDuration(source, "retention") : null);
+    // The status INCOMPLETE protects the aggregates of a source that was never loaded.
+    InitialLoad defaultLoad = events == null ? InitialLoad.REQUIRED : InitialLoad.NONE;
     return new SourceDeclaration(
         source.getLocation(),
         source.getText("name"),
-        source.getTexts("entities"),
+        first.entities(),
         source.getText("timestamp_field"),
         source.findText("revision"),
         source.parseMappings("columns", COLUMN_KEYS, DefinitionParser::parseColumn),
         source.hasValue("initial_load")
             ? source.parseText("initial_load", DefinitionParser::parseInitialLoad)
-            : InitialLoad.REQUIRED,
+            : defaultLoad,
         parseDuration(source, "max_lag"),
-        source.hasValue("retention") ? parseDuration(source, "retention") : null,
+        first.retention(),
         source.hasValue("inputs") ? source.getTexts("inputs") : null,
         source.hasValue("tie_order") ? source.parseText("tie_order", TieOrder::parse) : null,
         source.findText("description"),
-        source.findText("owner"));
+        source.findText("owner"),
+        events);
   }
 
   private static ColumnDefinition parseColumn(YamlMapping column) {
@@ -218,7 +235,8 @@ public final class DefinitionParser {
         view.getText("name"),
         generation == null ? source : generation.name(),
         generation == null ? null : Integer.valueOf(generation.number()),
-        view.parseMappings("features", FEATURE_KEYS, DefinitionParser::parseFeature),
+        view.hasValue("group_by") ? view.getTexts("group_by") : null,
+        view.parseMappings("features", VIEW_FEATURE_KEYS, DefinitionParser::parseFeature),
         parseDuration(view, "max_staleness"),
         view.findText("description"),
         view.findText("owner"));
@@ -247,8 +265,11 @@ public final class DefinitionParser {
     Integer dialect =
         feature.hasValue("dialect") ? feature.parseText("dialect", Dialects::parse) : null;
     Integer length = parseLength(feature);
+    Aggregation aggregation = AggregateParser.parseAggregation(feature);
     return feature.construct(
-        () -> new FeatureDefinition(name, type, unit, expression, description, dialect, length));
+        () ->
+            new FeatureDefinition(
+                name, type, unit, expression, description, dialect, length, aggregation));
   }
 
   private static @Nullable Integer parseLength(YamlMapping field) {

@@ -1,6 +1,8 @@
 package dev.genlock.core.definition;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.error.GenlockException;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param dialect the expression's {@linkplain Dialects dialect}. In a generation, null stands for
  *     the first; in a definition file, it leaves the choice to the registry.
  * @param length the number of elements that every value of a list has, or null for any
+ * @param aggregation null unless the view reads an event source. {@code expression} is then the
+ *     input of each event, which only a {@code count} may omit.
  */
 public record FeatureDefinition(
     String name,
@@ -19,7 +23,8 @@ public record FeatureDefinition(
     @Nullable String expression,
     @Nullable String description,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer dialect,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer length) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer length,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aggregation aggregation) {
   public FeatureDefinition {
     Names.checkFieldName("feature name", name);
     Objects.requireNonNull(type, "type");
@@ -27,6 +32,41 @@ public record FeatureDefinition(
     Names.checkText("expression", expression);
     Names.checkText("description", description);
     type.checkLength(length);
+    if (aggregation != null
+        && expression == null
+        && aggregation.function() != AggregateFunction.COUNT) {
+      throw GenlockException.invalidArgument(
+          "function %s of feature %s requires an expression"
+              .formatted(aggregation.function(), name));
+    }
+  }
+
+  /** Creates a feature that is no aggregate. */
+  public FeatureDefinition(
+      String name,
+      ValueType type,
+      @Nullable String unit,
+      @Nullable String expression,
+      @Nullable String description,
+      @Nullable Integer dialect,
+      @Nullable Integer length) {
+    this(name, type, unit, expression, description, dialect, length, null);
+  }
+
+  /** Creates an aggregate without a unit or description. */
+  public static FeatureDefinition ofAggregate(
+      String name, ValueType type, @Nullable String expression, Aggregation aggregation) {
+    return new FeatureDefinition(name, type, null, expression, null, null, null, aggregation);
+  }
+
+  /** Returns {@code aggregation} of an aggregate. */
+  public Aggregation requireAggregation() {
+    return Objects.requireNonNull(aggregation, "aggregation");
+  }
+
+  /** Returns {@link Aggregation#toCanonicalFields}, or an empty map if this is no aggregate. */
+  public Map<String, String> toCanonicalAggregation() {
+    return aggregation == null ? Map.of() : aggregation.toCanonicalFields();
   }
 
   /** Creates a feature without a length. */
@@ -59,11 +99,18 @@ public record FeatureDefinition(
         expression,
         description,
         newDialect == Dialects.FIRST ? null : newDialect,
-        length);
+        length,
+        aggregation);
   }
 
-  /** Returns the expression without comments and optional whitespace, or else the column name. */
+  /**
+   * Returns the expression without comments and optional whitespace, or else the column name. For a
+   * count of all events it is empty.
+   */
   public String toCanonicalExpression() {
-    return expression == null ? name : ExpressionText.normalize(expression);
+    if (expression == null) {
+      return aggregation == null ? name : "";
+    }
+    return ExpressionText.normalize(expression);
   }
 }

@@ -3,6 +3,7 @@ package dev.genlock.core.definition;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -14,12 +15,14 @@ public final class Fingerprints {
 
   public static String compute(SourceDefinition source) {
     CanonicalForm form = new CanonicalForm("genlock.source.v1").add(source.name());
-    form.add(source.entities().size());
-    for (EntityDefinition entity : source.entities()) {
-      form.add(entity.name()).add(entity.key()).add(entity.type().getTypeName());
-    }
+    addEntities(form, source.entities());
     form.add(source.timestampField()).add(source.revision());
     addColumns(form, source.columns());
+    EventDefinition events = source.events();
+    if (events != null) {
+      form.add("events").add(events.idField()).add(events.groupings().size());
+      events.groupings().forEach(grouping -> addEntities(form, grouping.entities()));
+    }
     return form.computeHash();
   }
 
@@ -29,6 +32,13 @@ public final class Fingerprints {
     form.add(compute(view.source()));
     form.add(maxStaleness == null ? null : Long.toString(maxStaleness.toMillis()));
     addFeatures(form, view.features());
+    if (view.isAggregate()) {
+      for (FeatureDefinition feature : view.features()) {
+        Map<String, String> fields = feature.toCanonicalAggregation();
+        form.add(fields.size());
+        fields.forEach((key, value) -> form.add(key).add(value));
+      }
+    }
     return form.computeHash();
   }
 
@@ -46,6 +56,13 @@ public final class Fingerprints {
     }
     addFeatures(form, view.features());
     return form.computeHash();
+  }
+
+  private static void addEntities(CanonicalForm form, List<EntityDefinition> entities) {
+    form.add(entities.size());
+    for (EntityDefinition entity : entities) {
+      form.add(entity.name()).add(entity.key()).add(entity.type().getTypeName());
+    }
   }
 
   private static void addColumns(CanonicalForm form, List<ColumnDefinition> columns) {

@@ -11,7 +11,7 @@ public record GenerationName(String name, int number) implements Comparable<Gene
   private static final Pattern SYNTAX = Pattern.compile("([^@]+)@(\\d{1,9})");
 
   public GenerationName {
-    Names.checkName("name", name);
+    Names.checkGroupingName("name", name);
     if (number < 1) {
       throw invalidArgument(
           "generation " + number + " of " + name + " is invalid; numbers start at 1");

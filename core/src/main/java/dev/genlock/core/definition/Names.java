@@ -16,6 +16,10 @@ public final class Names {
   public static final int MAX_TEXT_LENGTH = 4096;
   public static final int MAX_FIELD_COUNT = 2048;
 
+  /** Follows the name of an event source in the names of its groupings, apart from the first. */
+  public static final char GROUPING_SEPARATOR = '.';
+
+  private static final Pattern GROUPING_SUFFIX = Pattern.compile("[\\w.-]+");
   private static final Pattern INPUT_NAME = Pattern.compile("[\\w.-]{1,249}");
 
   private Names() {}
@@ -34,6 +38,26 @@ public final class Names {
     if (!isValid(name, true)) {
       throw createNameError(description, name, "letters, digits, '_' and '-'");
     }
+  }
+
+  /** Like {@link #checkName}, but also accepts the name of a grouping of an event source. */
+  public static void checkGroupingName(String description, @Nullable String name) {
+    int index = name == null ? -1 : name.indexOf(GROUPING_SEPARATOR);
+    boolean isGrouping =
+        name != null
+            && index > 0
+            && name.length() <= MAX_NAME_LENGTH
+            && isValid(name.substring(0, index), true)
+            && GROUPING_SUFFIX.matcher(name.substring(index + 1)).matches();
+    if (!isGrouping) {
+      checkName(description, name);
+    }
+  }
+
+  /** Returns the name of the event source of a grouping, and any other name unchanged. */
+  public static String removeGroupingSuffix(String name) {
+    int index = name.indexOf(GROUPING_SEPARATOR);
+    return index < 0 ? name : name.substring(0, index);
   }
 
   /** Checks the name of a key, column, feature or alias. */

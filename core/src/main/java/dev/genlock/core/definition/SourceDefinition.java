@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param retention the age, from event time, above which rows are removed; null keeps all
  * @param inputs the topics, jobs or {@link #PUSH_INPUT} that must deliver; null if undeclared
  * @param tieOrder null if undeclared; see {@link #resolveTieOrder}
+ * @param events null unless this is a grouping of an event source
  */
 public record SourceDefinition(
     String name,
@@ -35,7 +37,8 @@ public record SourceDefinition(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> inputs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TieOrder tieOrder,
     @Nullable String description,
-    @Nullable String owner) {
+    @Nullable String owner,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventDefinition events) {
   public static final int MAX_ENTITY_COUNT = 8;
   public static final int MAX_INPUT_COUNT = 4096;
 
@@ -43,7 +46,11 @@ public record SourceDefinition(
   public static final String PUSH_INPUT = "push";
 
   public SourceDefinition {
-    Names.checkName("source name", name);
+    if (events == null || events.groupingIndex() == 0) {
+      Names.checkName("source name", name);
+    } else {
+      Names.checkGroupingName("grouping name", name);
+    }
     entities = List.copyOf(entities);
     columns = List.copyOf(columns);
     Objects.requireNonNull(initialLoad, "initialLoad");
@@ -75,6 +82,39 @@ public record SourceDefinition(
     fieldNames.add(timestampField);
     columns.forEach(column -> fieldNames.add(column.name()));
     Names.checkFields("source " + name + " (keys, timestamp_field and columns)", fieldNames);
+    if (events != null) {
+      events.checkIdColumn(name, columns);
+    }
+  }
+
+  /** Creates a source that keeps one row for each key. */
+  public SourceDefinition(
+      String name,
+      List<EntityDefinition> entities,
+      String timestampField,
+      @Nullable String revision,
+      List<ColumnDefinition> columns,
+      InitialLoad initialLoad,
+      @Nullable Duration maxLag,
+      @Nullable Duration retention,
+      @Nullable List<String> inputs,
+      @Nullable TieOrder tieOrder,
+      @Nullable String description,
+      @Nullable String owner) {
+    this(
+        name,
+        entities,
+        timestampField,
+        revision,
+        columns,
+        initialLoad,
+        maxLag,
+        retention,
+        inputs,
+        tieOrder,
+        description,
+        owner,
+        null);
   }
 
   /** Creates a source without a retention, declared inputs or a tie order. */
@@ -116,7 +156,61 @@ public record SourceDefinition(
         inputs,
         tieOrder,
         description,
-        owner);
+        owner,
+        events == null ? null : events.withRetention(newRetention));
+  }
+
+  public boolean isEventSource() {
+    return events != null;
+  }
+
+  /** Returns {@code events} of an event source. */
+  public EventDefinition requireEvents() {
+    return Objects.requireNonNull(events, "events");
+  }
+
+  /** Returns the index of this grouping, or 0 if this is no event source. */
+  public int getGroupingIndex() {
+    return events == null ? 0 : events.groupingIndex();
+  }
+
+  /** Returns the number of groupings, or 1 if this is no event source. */
+  public int countGroupings() {
+    return events == null ? 1 : events.groupings().size();
+  }
+
+  /** Returns the definitions of all groupings of this event source, or else only this source. */
+  public List<SourceDefinition> listGroupings() {
+    return IntStream.range(0, countGroupings()).mapToObj(this::getGrouping).toList();
+  }
+
+  /** Returns the element of {@link #listGroupings} at {@code index}. */
+  public SourceDefinition getGrouping(int index) {
+    if (index == getGroupingIndex()) {
+      return this;
+    }
+    EventDefinition other = requireEvents().withGroupingIndex(index);
+    return new SourceDefinition(
+        other.formatName(Names.removeGroupingSuffix(name)),
+        other.getGrouping().entities(),
+        timestampField,
+        revision,
+        other.appendKeyColumns(listDeclaredColumns()),
+        initialLoad,
+        maxLag,
+        other.getGrouping().retention(),
+        inputs,
+        tieOrder,
+        description,
+        owner,
+        other);
+  }
+
+  /** Returns {@code columns} without the key fields of other groupings. */
+  public List<ColumnDefinition> listDeclaredColumns() {
+    return events == null
+        ? columns
+        : columns.subList(0, columns.size() - events.listOtherEntities().size());
   }
 
   /** Returns {@code tieOrder}, or its default. */
@@ -160,7 +254,9 @@ public record SourceDefinition(
     if (!name.equals(wider.name)
         || !entities.equals(wider.entities)
         || !timestampField.equals(wider.timestampField)
-        || !Objects.equals(revision, wider.revision)) {
+        || !Objects.equals(revision, wider.revision)
+        || isEventSource() != wider.isEventSource()
+        || (events != null && !events.isPrefixOf(wider.requireEvents()))) {
       return false;
     }
     int[] widerIndexes = findColumnIndexesIn(wider);

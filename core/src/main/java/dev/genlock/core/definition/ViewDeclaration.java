@@ -1,5 +1,8 @@
 package dev.genlock.core.definition;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param location the file and line, for error messages
  * @param sourceGeneration the N of {@code source: name@N}, or null
+ * @param groupBy the entities of one grouping of an event source, or null
  */
 public record ViewDeclaration(
     String location,
     String name,
     String source,
     @Nullable Integer sourceGeneration,
+    @Nullable List<String> groupBy,
     List<FeatureDefinition> features,
     @Nullable Duration maxStaleness,
     @Nullable String description,
@@ -24,6 +29,31 @@ public record ViewDeclaration(
   }
 
   ViewDefinition resolve(SourceDefinition resolvedSource) {
-    return new ViewDefinition(name, resolvedSource, features, maxStaleness, description, owner);
+    return new ViewDefinition(
+        name, selectGrouping(resolvedSource), features, maxStaleness, description, owner);
+  }
+
+  private SourceDefinition selectGrouping(SourceDefinition resolvedSource) {
+    EventDefinition events = resolvedSource.events();
+    if (events == null) {
+      if (groupBy != null) {
+        throw invalidArgument(
+            "view %s has group_by, but source %s has no event_id and groupings"
+                .formatted(name, source));
+      }
+      return resolvedSource;
+    }
+    List<List<String>> groupings =
+        events.groupings().stream().map(Grouping::listEntityNames).toList();
+    for (int index = 0; groupBy != null && index < groupings.size(); index++) {
+      if (groupings.get(index).size() == groupBy.size()
+          && groupBy.containsAll(groupings.get(index))) {
+        return resolvedSource.getGrouping(index);
+      }
+    }
+    throw invalidArgument(
+        "group_by of view %s is %s; expected one of the groupings of source %s: %s"
+            .formatted(
+                name, groupBy == null ? "missing" : formatValue(groupBy), source, groupings));
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.core.definition;
 
+import dev.genlock.core.error.GenlockException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,22 @@ public record ViewDefinition(
     Names.checkText("owner", owner);
     Durations.checkRange("max_staleness", maxStaleness);
     Names.checkFeatures("view " + name, features);
+    for (FeatureDefinition feature : features) {
+      if (source.isEventSource() != (feature.aggregation() != null)) {
+        throw GenlockException.invalidArgument(
+            (source.isEventSource()
+                    ? "feature %s of view %s needs a function and a window, because %s is an event source"
+                    : "feature %s of view %s has a function, but source %s has no event_id and groupings")
+                .formatted(feature.name(), name, Names.removeGroupingSuffix(source.name())));
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code source} is a grouping of an event source, which all features aggregate.
+   */
+  public boolean isAggregate() {
+    return source.isEventSource();
   }
 
   public ViewDefinition withFeatures(List<FeatureDefinition> newFeatures) {

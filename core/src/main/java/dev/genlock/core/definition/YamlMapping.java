@@ -25,9 +25,6 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * read as written, so {@code revision: 1.10} is not the number 1.1.
  */
 final class YamlMapping {
-  private static final List<String> AGGREGATE_KEYS =
-      List.of("event_id", "groupings", "group_by", "function");
-
   private final String fileName;
   private final String path;
   private final Node node;
@@ -41,7 +38,6 @@ final class YamlMapping {
       throw createError(
           node, "", "expected a mapping with the keys " + allowedKeys + describeFound(node));
     }
-    refuseAggregateKeys(mapping);
     for (NodeTuple entry : mapping.getValue()) {
       String key = readScalar(entry.getKeyNode(), "");
       if (!allowedKeys.contains(key)) {
@@ -56,15 +52,11 @@ final class YamlMapping {
     }
   }
 
-  /** Precedes the check for unknown keys, which could otherwise blame {@code window} instead. */
-  private void refuseAggregateKeys(MappingNode mapping) {
-    for (NodeTuple entry : mapping.getValue()) {
-      if (entry.getKeyNode() instanceof ScalarNode key && AGGREGATE_KEYS.contains(key.getValue())) {
-        throw createError(
-            key,
-            key.getValue(),
-            "windowed aggregates are not available yet; compute the aggregate before writing it,"
-                + " and declare it as a column");
+  /** Refuses the first of {@code keys} that has a value, with {@code reason}. */
+  void refuseKeys(List<String> keys, String reason) {
+    for (String key : keys) {
+      if (hasValue(key)) {
+        throw createError(getRequired(key), key, reason);
       }
     }
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,17 @@ public record SourceGeneration(
         null,
         false,
         0);
+  }
+
+  /** Returns the id of the first grouping of this event source, or else {@code id}. */
+  public int getFirstGroupingId() {
+    return id - definition.getGroupingIndex();
+  }
+
+  /** Returns the consecutive ids of the groupings of this event source, or else only {@code id}. */
+  public List<Integer> listGroupingIds() {
+    int firstId = getFirstGroupingId();
+    return IntStream.range(firstId, firstId + definition.countGroupings()).boxed().toList();
   }
 
   /** Returns {@code max_lag}, or {@code Long.MAX_VALUE} for never. */

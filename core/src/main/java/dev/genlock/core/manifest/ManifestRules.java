@@ -140,6 +140,10 @@ final class ManifestRules {
             expected.toCanonicalExpression(),
             actual.toCanonicalExpression());
         checkEqual(
+            prefix + "aggregation",
+            expected.toCanonicalAggregation(),
+            actual.toCanonicalAggregation());
+        checkEqual(
             prefix + "dialect", expected.getEffectiveDialect(), actual.getEffectiveDialect());
         checkEqual(
             prefix + "source", computeSourceFingerprint(trained), computeSourceFingerprint(other));

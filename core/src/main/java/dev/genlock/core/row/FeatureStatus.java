@@ -11,5 +11,7 @@ public enum FeatureStatus {
   /** The row is older than the view's {@code max_staleness}. */
   STALE,
   /** The row is fresh and the feature's expression failed on it. */
-  TRANSFORM_ERROR
+  TRANSFORM_ERROR,
+  /** The source is not known to have every event of the aggregate's window. */
+  INCOMPLETE
 }

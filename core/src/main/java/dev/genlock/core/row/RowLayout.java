@@ -40,13 +40,14 @@ public final class RowLayout {
   public static final int END_OFFSET_MASK = 0xFF_FFFF;
   public static final byte ERROR_MARKER = 1;
 
-  /** Why a null column has no value. Only the rows of request views use the last two markers. */
+  /** Why a null column has no value. No stored row has one of the last three markers. */
   static final List<FeatureStatus> STATUSES_BY_MARKER =
       List.of(
           FeatureStatus.NULL,
           FeatureStatus.TRANSFORM_ERROR,
           FeatureStatus.NOT_FOUND,
-          FeatureStatus.STALE);
+          FeatureStatus.STALE,
+          FeatureStatus.INCOMPLETE);
 
   private final int tag;
   private final boolean source;

@@ -104,7 +104,7 @@ final class FeastRead {
       case NULL -> FieldStatus.NULL_VALUE;
       case NOT_FOUND -> FieldStatus.NOT_FOUND;
       case STALE -> FieldStatus.OUTSIDE_MAX_AGE;
-      case TRANSFORM_ERROR -> FieldStatus.INVALID;
+      case TRANSFORM_ERROR, INCOMPLETE -> FieldStatus.INVALID;
     };
   }
 

@@ -1,6 +1,9 @@
-package dev.genlock.aggregate;
+package dev.genlock.core.definition;
 
-import dev.genlock.core.definition.ValueType;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.genlock.core.error.GenlockException;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -43,26 +46,41 @@ public enum AggregateFunction {
    */
   DECAYED_SUM;
 
+  /** Parses the name used in definition files, in any letter case. */
+  @JsonCreator
+  public static AggregateFunction parse(String text) {
+    for (AggregateFunction function : values()) {
+      if (function.name().equalsIgnoreCase(text.strip())) {
+        return function;
+      }
+    }
+    throw GenlockException.invalidArgument(
+        GenlockException.formatValue(text)
+            + " is not a function; expected one of "
+            + List.of(values()));
+  }
+
   /** Returns the name used in definition files. */
+  @JsonValue
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  boolean isAdditive() {
+  public boolean isAdditive() {
     return this == SUM || this == MEAN || this == VARIANCE || this == DECAYED_SUM;
   }
 
-  boolean returnsList() {
+  public boolean returnsList() {
     return this == LAST_N || this == LAST_DISTINCT || this == TOP_K;
   }
 
-  /** Returns whether {@link Accumulator#MAX_TILE_VALUE_COUNT} applies. */
-  boolean limitsTileValues() {
+  /** Returns whether the number of distinct values in one tile is limited. */
+  public boolean limitsTileValues() {
     return this == TOP_K || this == DISTINCT_COUNT;
   }
 
-  boolean acceptsType(ValueType type) {
+  public boolean acceptsType(ValueType type) {
     boolean isNumber =
         switch (type) {
           case INT32, INT64, FLOAT32, FLOAT64 -> true;
