@@ -7,6 +7,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,19 +99,28 @@ public final class KeyCodec {
       System.arraycopy(encoded[i], 0, key, position, encoded[i].length);
       position += encoded[i].length;
     }
+    if (EventKey.isEventKey(key, 0, key.length)) {
+      throw invalidArgument(
+          "key %s has the values %s, whose last 8 bytes are reserved"
+              .formatted(fields, Arrays.toString(parts)));
+    }
     return key;
   }
 
-  /** Checks that untrusted bytes are exactly one canonical key. */
+  /** Checks that untrusted bytes are exactly one canonical key, or an event key of one. */
   public void validate(byte[] key, int offset, int length) {
     if (!isSingleInt64() || length != Long.BYTES) {
       decode(key, offset, length);
     }
   }
 
-  /** Returns a Long or String for each entity, and rejects bytes that are not a canonical key. */
-  public List<Object> decode(byte[] key, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, key.length);
+  /**
+   * Returns a Long or String for each entity of a key or an {@link EventKey}, and rejects bytes
+   * that are not canonical.
+   */
+  public List<Object> decode(byte[] key, int offset, int rowKeyLength) {
+    Objects.checkFromIndexSize(offset, rowKeyLength, key.length);
+    int length = EventKey.getEntityKeyLength(key, offset, rowKeyLength);
     List<Object> parts = new ArrayList<>(entities.size());
     int position = offset;
     int end = offset + length;

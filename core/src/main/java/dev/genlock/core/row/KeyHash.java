@@ -6,6 +6,9 @@ package dev.genlock.core.row;
  * <p>The state starts from the length, and absorbs each 8-byte word through the SplitMix64
  * finalizer. That is a bijection, so two int64 keys never collide. It is not keyed, and so does not
  * resist keys that were chosen to collide.
+ *
+ * <p>The hash of an {@link EventKey} has the upper half of its entity key's, which selects the
+ * shard.
  */
 public final class KeyHash {
   private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
@@ -13,6 +16,18 @@ public final class KeyHash {
   private KeyHash() {}
 
   public static long compute(byte[] bytes, int offset, int length) {
+    long hash = computeOfBytes(bytes, offset, length);
+    return EventKey.isEventKey(bytes, offset, length)
+        ? (computeOfEntityKey(bytes, offset, length) & -1L << Integer.SIZE) | hash >>> Integer.SIZE
+        : hash;
+  }
+
+  /** Returns the hash of the entity key that any row key starts with, by which reads find it. */
+  public static long computeOfEntityKey(byte[] bytes, int offset, int length) {
+    return computeOfBytes(bytes, offset, EventKey.getEntityKeyLength(bytes, offset, length));
+  }
+
+  private static long computeOfBytes(byte[] bytes, int offset, int length) {
     if (length == Long.BYTES) {
       return computeInt64(LittleEndian.getLong(bytes, offset));
     }
