@@ -48,7 +48,7 @@ A second reading, scripted tests and three real clusters found these faults. Eac
 |---|---|---|
 | Two Kafka topics with one name, in two clusters or after a recreation, were one input | A live node hid a dead one, and a new `--writer` hid the loss of a replaced topic. | The node stops, and asks for `--input`. |
 | A merge load without `--as-of` stated the `max_lag` before its newest row, however old | One repaired row filled a known outage. | It counts only after the last push. |
-| Rows that a session saved before its first checkpoint were no first write | Its successor passed without the updates in between, and so did the source after `writer close`. | The next open or close dates the first write at that session's start. Rows that the shards have yet to report are not seen. |
+| Rows that a session saved before its first checkpoint were no first write | Its successor passed without the updates in between, and so did the source after `writer close`. | The registry keeps that session's start, which dates the first write whenever the shards report rows. Looking for rows only at the next open or close missed those of its last seconds. Reports name no session, so a successor's rows count too, and it must state a start no later than the abandoned session's. |
 | An `apply` that removed `push` from `inputs` dropped its gap | A third override, without a reason | It leaves a loss, as `writer close` does. |
 | The gap of a closed `push` ended `max_lag` before the pushes resumed | It became stale that much too early. | It ends at the first push. The refusal also prints that time. |
 | `writer close X` matched inputs and writers at once | The printed command also removed the live input of a writer named X. A repeated close of a declared input reported success. | An input's name comes first. |

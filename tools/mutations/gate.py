@@ -65,9 +65,15 @@ MUTATIONS = [
     ),
     Mutation(
         "uncheckpointed-rows",
-        [("ProgressEditor", "recordWriteTime(openedMicros);", "")],
+        [("ProgressEditor", "recordWriteTime(abandonedSessionMicros);", "")],
         "registry",
         "InputContinuityTest#rowsOfASession*",
+    ),
+    Mutation(
+        "late-report-of-abandoned-rows",
+        [("ProgressEditor", "eventMicros));\n    dateAbandonedRows();", "eventMicros));")],
+        "registry",
+        "InputContinuityTest#rowsReportedAfter*",
     ),
     Mutation(
         "topic-name-is-unique",

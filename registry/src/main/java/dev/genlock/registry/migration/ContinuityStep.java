@@ -131,6 +131,7 @@ final class ContinuityStep implements CatalogStep {
     return new SourceProgress(
         baseline,
         firstWriteMicros,
+        NONE,
         Release3Gaps.findLastGap(old, maxLagMicros, comparedNumbers),
         getLong(deliveries, "retentionChangeMicros"),
         NONE,

@@ -19,7 +19,9 @@ import dev.genlock.protocol.admin.AdminRequest.OpenWriter;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.StatusReply;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -208,6 +210,77 @@ class InputContinuityTest extends ContinuityFixture {
     assertNotMaintained(INPUT_GAP);
 
     deliver(1, "task", "task", BEGINNING);
+    assertCanRollBack();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"task", "successor"})
+  void rowsReportedAfterTheirSessionWasReplacedAreTheFirstWrite(String successor) {
+    openWriter(1, "task");
+    Instant eventTime = getNow();
+    long token = call(new OpenWriter("stats", 1, successor, "task")).token();
+    saveRow(1, eventTime);
+    advanceTime(HOUR);
+
+    checkpoint(successor, token, 60L);
+    assertNotMaintained(INPUT_GAP);
+
+    deliver(1, successor, "task", BEGINNING);
+    assertCanRollBack();
+  }
+
+  @Test
+  void rowsReportedAfterTheSuccessorsCheckpointAreTheFirstWrite() {
+    openWriter(1, "task");
+    Instant eventTime = getNow();
+    advanceTime(HOUR);
+    deliver(1, "task", "task", getNow());
+
+    saveRow(1, eventTime);
+
+    assertNotMaintained(INPUT_GAP);
+  }
+
+  @Test
+  void rowsReportedAfterTheirInputWasClosedAreTheFirstWrite() {
+    openWriter(1, "task");
+    closeInput(1, "task");
+    saveRow(1, getNow());
+    advanceTime(HOUR);
+
+    assertNotMaintained(SNAPSHOT_OUTDATED);
+  }
+
+  @Test
+  void pushDoesNotHideTheEarlierRowsOfASessionWithoutACheckpoint() {
+    openWriter(1, "task");
+    saveRow(1, getNow());
+    advanceTime(HOUR);
+    push(1);
+
+    deliver(1, "task", "task", getNow().minusSeconds(60));
+
+    assertNotMaintained(INPUT_GAP);
+  }
+
+  @Test
+  void closedSessionWithoutRowsIsNoFirstWrite() {
+    openWriter(1, "task");
+    closeInput(1, "task");
+    advanceTime(HOUR);
+
+    assertCanRollBack();
+  }
+
+  @Test
+  void sessionsOfTwoInputsThatStartTogetherLeaveNoGap() {
+    long ordersToken = openWriter(1, "orders");
+    advanceTime(MINUTE);
+    Instant since = getNow();
+    saveRow(1, since);
+    deliver(1, "refunds", "refunds", since);
+    call(createCheckpoint(1, "orders", ordersToken, Map.of(), since, null, List.of(), null));
+
     assertCanRollBack();
   }
 

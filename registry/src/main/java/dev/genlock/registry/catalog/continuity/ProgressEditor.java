@@ -21,7 +21,7 @@ public final class ProgressEditor {
   private final SortedMap<String, InputInterval> inputs;
   private Baseline baseline;
   private long firstWriteMicros;
-
+  private long abandonedSessionMicros;
   private @Nullable Gap loss;
   private long retentionChangeMicros;
   private long declaredCompleteUntilMicros;
@@ -33,7 +33,7 @@ public final class ProgressEditor {
     this.nowMicros = nowMicros;
     baseline = progress.baseline();
     firstWriteMicros = progress.firstWriteMicros();
-
+    abandonedSessionMicros = progress.abandonedSessionMicros();
     loss = progress.loss();
     retentionChangeMicros = progress.retentionChangeMicros();
     declaredCompleteUntilMicros = progress.declaredCompleteUntilMicros();
@@ -47,6 +47,7 @@ public final class ProgressEditor {
     return new SourceProgress(
         baseline,
         firstWriteMicros,
+        abandonedSessionMicros,
         loss,
         retentionChangeMicros,
         declaredCompleteUntilMicros,
@@ -70,6 +71,7 @@ public final class ProgressEditor {
             baseline.complete(),
             baseline.snapshotMicros(),
             Math.max(baseline.newestEventMicros(), eventMicros));
+    dateAbandonedRows();
   }
 
   /** Records a write of any kind that named this generation, and not one that feeds it. */
@@ -103,10 +105,16 @@ public final class ProgressEditor {
     inputs.putIfAbsent(name, InputInterval.UNSTARTED);
   }
 
-  /** Dates the first write at {@code openedMicros}, if only rows without a checkpoint exist. */
-  public void recordUncheckpointedRows(long openedMicros) {
-    if (firstWriteMicros == NONE && baseline.newestEventMicros() != NONE) {
-      recordWriteTime(openedMicros);
+  /** Records that the session opened at {@code openedMicros} has ended without a checkpoint. */
+  public void recordAbandonedSession(long openedMicros) {
+    abandonedSessionMicros = selectEarlier(abandonedSessionMicros, openedMicros);
+    dateAbandonedRows();
+  }
+
+  /** Reports can be late and name no session, so any row may be an abandoned session's. */
+  private void dateAbandonedRows() {
+    if (abandonedSessionMicros != NONE && baseline.newestEventMicros() != NONE) {
+      recordWriteTime(abandonedSessionMicros);
     }
   }
 
@@ -223,7 +231,10 @@ public final class ProgressEditor {
   }
 
   private void recordWriteTime(long timeMicros) {
-    firstWriteMicros =
-        firstWriteMicros == NONE ? timeMicros : Math.min(firstWriteMicros, timeMicros);
+    firstWriteMicros = selectEarlier(firstWriteMicros, timeMicros);
+  }
+
+  private static long selectEarlier(long knownMicros, long timeMicros) {
+    return knownMicros == NONE ? timeMicros : Math.min(knownMicros, timeMicros);
   }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstWriteMicros the first push, checkpoint or load, or an earlier as-of time of a merge
  *     load
+ * @param abandonedSessionMicros when the earliest session opened that ended without a checkpoint.
+ *     It dates the first write once the shards report rows, which may be that session's.
  * @param loss the last event that may have lost acknowledged rows
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  * @param declaredCompleteUntilMicros an operator's statement that no earlier update is missing
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceProgress(
     Baseline baseline,
     long firstWriteMicros,
+    long abandonedSessionMicros,
     @Nullable Gap loss,
     long retentionChangeMicros,
     long declaredCompleteUntilMicros,
@@ -33,6 +36,7 @@ public record SourceProgress(
   public static SourceProgress create(long historyUntilMicros) {
     return new SourceProgress(
         new Baseline(false, NONE, NONE),
+        NONE,
         NONE,
         null,
         NONE,

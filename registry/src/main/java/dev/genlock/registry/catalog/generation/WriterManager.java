@@ -25,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,7 +47,6 @@ public final class WriterManager {
     String input = Objects.requireNonNullElse(request.input(), request.writer());
     Names.checkInputName(input);
     SourceGeneration source = editor.getSource(request.source(), request.generation());
-    recordUncheckpointedRows(editor, source);
     WriterState previous = editor.findWriter(source.id(), request.writer());
     if (previous == null) {
       evictClosedWriter(editor, source.id());
@@ -87,17 +85,15 @@ public final class WriterManager {
   }
 
   /**
-   * Makes the rows of an earlier session the first write, if it never checkpointed. Otherwise its
-   * successor would be the first, and need not have the updates in between.
+   * Makes the rows of the last session of {@code writer} the first write of {@code fedId}, if it
+   * has no checkpoint. Otherwise its successor would be the first, and need not have the
+   * updates in between.
    */
-  private static void recordUncheckpointedRows(CatalogEditor editor, SourceGeneration source) {
-    OptionalLong openedMicros =
-        editor.getWriters(source.id()).stream().mapToLong(WriterState::openedMicros).min();
-    if (openedMicros.isPresent()) {
-      for (int fedId : SourceManager.getFedIds(source)) {
-        editor.editProgress(
-            fedId, progress -> progress.recordUncheckpointedRows(openedMicros.getAsLong()));
-      }
+  private static void recordIfAbandoned(CatalogEditor editor, int fedId, WriterState writer) {
+    // A writer that release 0.1.0 stored has no opening time.
+    if (writer.checkpoint() == null && writer.openedMicros() > 0) {
+      editor.editProgress(
+          fedId, progress -> progress.recordAbandonedSession(writer.openedMicros()));
     }
   }
 
@@ -132,6 +128,10 @@ public final class WriterManager {
     editor.putWriter(source.id(), writer);
     editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
     for (int fedId : SourceManager.getFedIds(source)) {
+      if (previous.checkpoint() == null) {
+        listWriters(editor, fedId, writer.input())
+            .forEach(other -> recordIfAbandoned(editor, fedId, other));
+      }
       if (writer.interval().isStarted()) {
         addInterval(editor, fedId, writer);
       }
@@ -161,15 +161,22 @@ public final class WriterManager {
     if (stored != null
         && writer.interval().sinceMicros() < stored.sinceMicros()
         && writer.interval().untilMicros() >= stored.sinceMicros()) {
-      listFeederIds(editor, fedId).stream()
-          .flatMap(id -> editor.getWriters(id).stream())
-          .filter(other -> other.input().equals(input) && other.interval().isStarted())
+      listWriters(editor, fedId, input).stream()
           .map(WriterState::interval)
+          .filter(InputInterval::isStarted)
           .sorted(Comparator.comparingLong(InputInterval::untilMicros).reversed())
           .forEach(intervals::add);
     }
     editor.editProgress(
         fedId, progress -> intervals.forEach(interval -> progress.addCheckpoint(input, interval)));
+  }
+
+  /** Returns the writers of {@code input} whose rows reach {@code fedId}. */
+  private static List<WriterState> listWriters(CatalogEditor editor, int fedId, String input) {
+    return listFeederIds(editor, fedId).stream()
+        .flatMap(id -> editor.getWriters(id).stream())
+        .filter(writer -> writer.input().equals(input))
+        .toList();
   }
 
   /** Returns the generations whose writes reach {@code fedId}, which is one of them. */
@@ -200,7 +207,6 @@ public final class WriterManager {
 
   /** Ends the writers of the input {@code name}, or else that writer, and removes their input. */
   private static void closeInput(CatalogEditor editor, SourceGeneration source, String name) {
-    recordUncheckpointedRows(editor, source);
     boolean isInput = editor.getContinuity(source.id(), editor.nowMicros).hasInput(name);
     List<WriterState> writers =
         editor.getWriters(source.id()).stream()
@@ -287,8 +293,14 @@ public final class WriterManager {
     publishTokens(editor, sourceId);
   }
 
+  /** Saves {@code writer} with a new token, which ends its previous session. */
   private static void saveSession(
       CatalogEditor editor, int sourceId, WriterState writer, String action) {
+    WriterState previous = editor.findWriter(sourceId, writer.name());
+    if (previous != null) {
+      SourceManager.getFedIds(editor.getSource(sourceId))
+          .forEach(fedId -> recordIfAbandoned(editor, fedId, previous));
+    }
     editor.putWriter(sourceId, writer);
     publishTokens(editor, sourceId);
     String name = editor.getSourceName(sourceId);
