@@ -158,8 +158,8 @@ final class Release3Gaps {
         && merged.getLast().startMicros() - merged.get(merged.size() - 2).endMicros()
             > minGapMicros) {
       addOpenGap(merged.get(merged.size() - 2).endMicros(), merged.getLast().startMicros(), reason);
-    } else if (startMicros > 0 && snapshotMicros != NONE) {
-      addEndedGap(startMicros - Math.min(startMicros, maxLagMicros), reason);
+    } else if (startMicros > maxLagMicros && snapshotMicros != NONE) {
+      addEndedGap(startMicros - maxLagMicros, reason);
     }
   }
 

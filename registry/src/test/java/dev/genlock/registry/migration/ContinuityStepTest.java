@@ -7,8 +7,10 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.migration.ImageConversion;
+import dev.genlock.registry.catalog.continuity.Baseline;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
+import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import java.io.BufferedReader;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,10 +44,7 @@ class ContinuityStepTest {
       for (ObjectNode row : convertState(state)) {
         SourceGeneration source = MessageCodec.decodeTree(row, SourceGeneration.class);
         JsonNode verdict = state.get("verdicts").get(Integer.toString(source.id()));
-        SourceProgress progress =
-            MessageCodec.decodeTree(
-                state.get("catalog").get("progress").get(Integer.toString(source.id())),
-                SourceProgress.class);
+        SourceProgress progress = getProgress(state, source);
         List<Refusal> refusals =
             new Continuity(source, progress, List.of(), state.get("timeMicros").asLong())
                 .listRefusals(null);
@@ -73,6 +74,31 @@ class ContinuityStepTest {
     assertThat(List.of(refusalCount, passCount)).allMatch(count -> count > 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackToDataWithoutASnapshotPrintsNoRemedyDated1970(boolean removesMaxLag)
+      throws IOException {
+    List<String> messages = new ArrayList<>();
+    for (JsonNode state : readStates()) {
+      if (removesMaxLag) {
+        ImageConversion.listRows(state.get("image").asObject(), "sources")
+            .forEach(row -> row.get("definition").asObject().putNull("maxLag"));
+      }
+      long nowMicros = state.get("timeMicros").asLong();
+      for (ObjectNode row : convertState(state)) {
+        SourceGeneration source = MessageCodec.decodeTree(row, SourceGeneration.class);
+        ProgressEditor editor = new ProgressEditor(source, getProgress(state, source), nowMicros);
+        editor.restoreBaseline(new Baseline(true, SourceProgress.NONE, SourceProgress.NONE));
+        new Continuity(source, editor.toProgress(), List.of(), nowMicros)
+            .listRefusals(null)
+            .forEach(refusal -> messages.add(state.get("test") + ": " + refusal.message()));
+      }
+    }
+
+    assertThat(messages).filteredOn(message -> message.contains("--until 1970")).isEmpty();
+    assertThat(messages).anyMatch(message -> message.contains("--until 20"));
+  }
+
   @Test
   void kafkaWriterResumesItsTopicWithItsPositions() throws IOException {
     JsonNode state =
@@ -100,6 +126,12 @@ class ContinuityStepTest {
             MessageCodec.decodeTree(catalog.get("partitions").get("1"), KnownPartitions.class)
                 .migratedPositions())
         .isEqualTo(positions);
+  }
+
+  private static SourceProgress getProgress(JsonNode state, SourceGeneration source) {
+    return MessageCodec.decodeTree(
+        state.get("catalog").get("progress").get(Integer.toString(source.id())),
+        SourceProgress.class);
   }
 
   /** Converts the catalog of {@code state} in place, and returns its source generations. */

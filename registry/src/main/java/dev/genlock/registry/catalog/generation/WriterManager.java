@@ -86,12 +86,11 @@ public final class WriterManager {
 
   /**
    * Makes the rows of the last session of {@code writer} the first write of {@code fedId}, if it
-   * has no checkpoint. Otherwise its successor would be the first, and need not have the
-   * updates in between.
+   * has no checkpoint. Otherwise its successor would be the first, and need not have the updates in
+   * between.
    */
   private static void recordIfAbandoned(CatalogEditor editor, int fedId, WriterState writer) {
-    // A writer that release 0.1.0 stored has no opening time.
-    if (writer.checkpoint() == null && writer.openedMicros() > 0) {
+    if (writer.checkpoint() == null) {
       editor.editProgress(
           fedId, progress -> progress.recordAbandonedSession(writer.openedMicros()));
     }
