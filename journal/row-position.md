@@ -29,13 +29,15 @@ Rows of one millisecond are not ordered by their microseconds, so a floor inside
 |---|---|
 | Every floor covers its whole millisecond (the first plan) | Not built. With `--as-of 12:00:00`, a row at 12:00:00.0004 is in neither the snapshot nor the store: one lost update per load at 1,000 updates a second. Stored rows of that millisecond would also count as loaded, and vanish in a rollback. |
 | Stream rows count at the end of their millisecond | Not built. Daily rows dated exactly at the as-of time would survive their snapshot. |
-| Floors stay exact, and a winner inherits the loser's later order time (chosen) | No stored floor changes its meaning. Such a winner takes a trailer, which is rare: it needs two rows of a key in one millisecond with falling times. |
+| Floors stay exact, and a winner inherits the loser's later order time | Built first, and removed. It depended on arrival: a record that the as-of time hid was gone when its later-dated predecessor came, and that older record was served (`as-of-time-splits-millisecond`). |
+| Keep the hidden record, or its position, beside the loaded row | Not built. Daily rows would all take it, the record lacks later derived columns, and a position alone cannot restore a row that its predecessor has replaced. |
+| The second option, and the registry extends the as-of time of daily rows (chosen) | Rows compare by one time first, so every floor is a cut in the order. No update is lost. |
 
-An erasure does cover the stream rows of its whole millisecond. It is dated 250 ms before the command returns, so no wanted row is lost.
+The extension needs a stream's checkpoint in the source, and files whose newest rows are dated exactly at an as-of time in whole milliseconds. Otherwise the records of that
+millisecond beat the snapshot. That differs from 0.3.0 only where the snapshot contradicts the stream at that very time.
 
-One case still depends on arrival. An as-of time lies between two records of one key and millisecond, the later record has the earlier time, and it does not
-find the other in the served table: it arrived first, or a later snapshot hid both. The earlier record is then served, where the whole-millisecond rule would serve the snapshot's row.
-Neither is the last record. The scenario keeps its as-of times out of such milliseconds; `StreamRowTest` covers the arrival in order.
+A correction now beats only what it has read, and no longer its whole millisecond. One of 0.3.0 keeps that, because it may have replaced a Kafka record that had no stream origin yet.
+An erasure covers the stream rows of its whole millisecond. It is dated 250 ms before the command returns, so no wanted row is lost.
 
 ## Repeats through a stateless gateway
 
@@ -92,7 +94,7 @@ Of 600 seeds, one failed: a correction was recorded during a switch, read the ne
 | Release 0.3.0 also gave revoked times to a key's loaded row, or to a placeholder for it. Raised, that row passed for a written one, and survived a data rollback and later loads. | Fixed. `RowTrailer.getVersionMicros` assigns stored rows to versions without those times. |
 | A loser raised its winner in the served table, but not the copy in a staged version. Seed 81051 reported it. | Fixed. The loser goes to the staged version if the merge copies the winner. Copying the winner itself was rejected: it can lack a column whose backfill has passed the staged table. |
 | gRPC wrote a correction that had both `prepare_correction` and a token. | Fixed. It is refused, as in HTTP. |
-| `as-of-time-splits-millisecond` | Open, with three expected failures. A fix must keep the hidden record beside the loaded row, and a table has one row per key. Both whole-millisecond rules above are wrong more often. |
+| `as-of-time-splits-millisecond` | Fixed since, as above. Its three tests pass unchanged. |
 | `old-correction-hides-later-rows` | Open. It is a wrong answer: 0.3.0 promised to serve the producer's rows that follow such a correction. Lifting them to the revoked time is not associative, since a row can meet the revoked row before the correction. |
 | `forged-token-skips-history` | Open. A primary could know the issued epochs, but tokens never expire, so a forger would reuse one. Only a signature over each shard's rows binds an entry to them. |
 | `repeated-correction-waits-for-future-row` | Open. A repeat reads the positions before it asks the ledger, which has no lookup without a proposal. |
@@ -102,7 +104,7 @@ Of 600 seeds, one failed: a correction was recorded during a switch, read the ne
 | Corrections in `KeyModel` | Stricter: one position instead of a set, and it found the second bug above. |
 | `RowModelTest` | As strict for the new rules. It has whole seconds and no stream rows. |
 | Liveness ignores repeats | Weaker: a store that refused every repeat passed. The checker now reports each `CONFLICT` of a correction that no newer version covers. |
-| No as-of time in a jittered millisecond | It avoids `as-of-time-splits-millisecond`. The jitter is new, so no earlier workload was reduced. The constant now names the bug. |
+| No as-of time in a jittered millisecond | It avoids `as-of-time-splits-millisecond`. The jitter is new, so no earlier workload was reduced. It went with the bug. |
 | Two end-to-end tests correct a present row | Weaker: no real process waited for a future row. Their rows are 5 s and 2 s ahead again, and the first asserts the wait. |
 
 A separate model checked 60 keys over HTTP after each of 655 steps: pushes, corrections by key and by token with three concurrent copies, late repeats, 11 version switches, 6 reshard requests and

@@ -300,13 +300,7 @@ MUTATIONS = [
     Mutation("stream-tie-value", [("RowPosition", "Long.compare(tieValue, other.tieValue)", "0")]),
     Mutation(
         "stream-order-time",
-        [("LatestRowOperator", "row.setOrderMicros(storedMicros);", "")],
-        "store",
-        "StreamRowTest",
-    ),
-    Mutation(
-        "staged-order-time",
-        [("DataVersionRouter", "storedMicros > staged.asOfMicros()", "false")],
+        [("RowTrailer", "Timestamps.roundUpToEndOfMillisecond(micros)", "micros")],
         "store",
         "StreamRowTest",
     ),

@@ -7,13 +7,16 @@ import java.util.Arrays;
  * writes commute. Rows compare by:
  *
  * <ol>
- *   <li>the {@linkplain RowTrailer#getOrderMicros order time}, in whole milliseconds;
+ *   <li>the {@linkplain RowTrailer#getOrderMicros order time};
  *   <li>the correction number, or 0;
  *   <li>the origin: a {@link StreamOrigin} is the greater;
  *   <li>the tie value and the offset, which are 0 for any other origin;
  *   <li>the event time and the created time, in microseconds;
  *   <li>the tombstone flag, and then the unsigned bytes without {@link DerivedColumns}.
  * </ol>
+ *
+ * <p>The order time comes first, so an as-of time or a retention floor that removes a row also
+ * removes every row that it supersedes.
  */
 public record RowPosition(
     long orderMicros,
@@ -46,9 +49,9 @@ public record RowPosition(
   /** Returns a negative number, zero or a positive number as {@code a} is older, equal or newer. */
   public static int compare(
       byte[] a, int aOffset, int aLength, byte[] b, int bOffset, int bLength) {
-    // Most rows differ in their millisecond, which needs no RowPosition.
+    // Most rows differ in their order time, which needs no RowPosition.
     int order =
-        compareMillis(
+        Long.compare(
             RowTrailer.getOrderMicros(a, aOffset, aLength),
             RowTrailer.getOrderMicros(b, bOffset, bLength));
     if (order == 0) {
@@ -76,16 +79,12 @@ public record RowPosition(
 
   /** Compares like {@link #compare}, without the tiebreaks by the tombstone flag and by bytes. */
   public int compareIgnoringContent(RowPosition other) {
-    int order = compareMillis(orderMicros, other.orderMicros);
+    int order = Long.compare(orderMicros, other.orderMicros);
     order = order != 0 ? order : Long.compare(correctionNumber, other.correctionNumber);
     order = order != 0 ? order : Boolean.compare(hasStreamOrigin, other.hasStreamOrigin);
     order = order != 0 ? order : Long.compare(tieValue, other.tieValue);
     order = order != 0 ? order : Long.compare(recordOffset, other.recordOffset);
     order = order != 0 ? order : Long.compare(eventMicros, other.eventMicros);
     return order != 0 ? order : Long.compare(createdMicros, other.createdMicros);
-  }
-
-  private static int compareMillis(long aMicros, long bMicros) {
-    return Long.compare(Math.floorDiv(aMicros, 1000), Math.floorDiv(bMicros, 1000));
   }
 }

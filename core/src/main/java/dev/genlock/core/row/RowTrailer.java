@@ -2,8 +2,8 @@ package dev.genlock.core.row;
 
 /**
  * The fields that follow the values of a source row whose {@link RowPosition} is not determined by
- * its header: a correction, or a row that beat a later-dated row of its millisecond. {@link
- * RowHeader#TRAILER_FLAG} announces them, and views ignore them.
+ * its header: a correction, or what an erasure leaves of one. {@link RowHeader#TRAILER_FLAG}
+ * announces them, and views ignore them.
  *
  * <pre>
  * long  order time
@@ -33,17 +33,26 @@ public final class RowTrailer {
 
   /**
    * Returns the time by which the row is ordered and expires. It is the event time unless a trailer
-   * or a {@link StreamOrigin} states another.
+   * or a {@link StreamOrigin} states another. Offsets order the stream rows of a millisecond, so
+   * they all count at its last microsecond, and no floor can lie between two of them.
    */
   public static long getOrderMicros(byte[] row, int offset, int length) {
     if (!isPresent(row, offset)) {
-      return StreamOrigin.getOrderMicros(row, offset, length);
+      long micros = StreamOrigin.getOrderMicros(row, offset, length);
+      return StreamOrigin.isPresent(row, offset)
+          ? Timestamps.roundUpToEndOfMillisecond(micros)
+          : micros;
     }
     int start = offset + getValueLength(row, offset, length);
-    return isLegacy(row, offset)
-        ? Math.max(
-            RowHeader.getEventTimeMicros(row, offset), LegacyTrailer.getBarrierMicros(row, start))
-        : LittleEndian.getLong(row, start);
+    if (!isLegacy(row, offset)) {
+      return LittleEndian.getLong(row, start);
+    }
+    // An old correction may have replaced a Kafka record, whose replay has stream origin.
+    long barrierMicros = LegacyTrailer.getBarrierMicros(row, start);
+    long eventMicros = RowHeader.getEventTimeMicros(row, offset);
+    return barrierMicros >= eventMicros
+        ? Timestamps.roundUpToEndOfMillisecond(barrierMicros)
+        : eventMicros;
   }
 
   /**

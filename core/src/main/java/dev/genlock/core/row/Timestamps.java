@@ -37,6 +37,11 @@ public final class Timestamps {
     return micros - Math.floorMod(micros, 1000);
   }
 
+  /** Returns the last microsecond of the millisecond that contains {@code micros}. */
+  public static long roundUpToEndOfMillisecond(long micros) {
+    return truncateToMillis(micros) + 999;
+  }
+
   /** Truncates {@code instant} to microseconds, and rejects it if it is out of range. */
   public static long toMicros(Instant instant) {
     long seconds = instant.getEpochSecond();

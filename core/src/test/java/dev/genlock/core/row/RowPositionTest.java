@@ -26,13 +26,14 @@ class RowPositionTest {
   private static final RowLayout LAYOUT = RowLayout.of(SOURCE);
 
   @Test
-  void rowsAscendByMillisecondCorrectionNumberOriginTieValueAndOffset() {
+  void rowsAscendByOrderTimeCorrectionNumberOriginTieValueAndOffset() {
     assertAscending(
         createStreamRow(999, 9, 9),
         createRow(1000, 5, "b"),
         createRow(1000, 6, "a"),
         createRow(1000, 6, "b"),
         createTombstone(1000, 6),
+        markAsCorrection(createRow(1, 0, "a"), 1000, 3),
         createRow(1999, 0, "a"),
         createStreamRow(1500, -1, 9),
         createStreamRow(1999, 0, 1),
@@ -42,8 +43,8 @@ class RowPositionTest {
         createStreamRow(1001, 7, 0),
         markRow(createRow(1, 0, "a"), 1000, 7, 1),
         markAsCorrection(createRow(1999, 0, "a"), 1999, 1),
-        markAsCorrection(createRow(1, 0, "a"), 1000, 2),
-        markAsCorrection(createRow(2, 0, "a"), 1000, 2),
+        markAsCorrection(createRow(1, 0, "a"), 1999, 2),
+        markAsCorrection(createRow(2, 0, "a"), 1999, 2),
         createRow(2000, 0, "a"));
   }
 

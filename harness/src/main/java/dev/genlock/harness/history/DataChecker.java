@@ -224,9 +224,7 @@ final class DataChecker {
   private static StoredRow getStoredRow(Push push, int index) {
     RowWrite row = push.rows().get(index);
     StreamRecord record = push.records().isEmpty() ? null : push.records().get(index);
-    return record == null
-        ? new StoredRow(row)
-        : new StoredRow(row, record.orderMicros(), 0, record);
+    return record == null ? new StoredRow(row) : new StoredRow(row, record);
   }
 
   private void addCorrection(Operation operation, Correction correction) {

@@ -41,7 +41,7 @@ record KeyState(
   record StoredRow(
       RowWrite row, long orderMicros, long correctionNumber, @Nullable StreamRecord record) {
     private static final Comparator<StoredRow> ORDER =
-        Comparator.comparingLong(StoredRow::getOrderMillis)
+        Comparator.comparingLong(StoredRow::orderMicros)
             .thenComparingLong(StoredRow::correctionNumber)
             .thenComparing(
                 StoredRow::record,
@@ -52,6 +52,11 @@ record KeyState(
 
     StoredRow(RowWrite row) {
       this(row, row.eventTimeMicros(), 0, null);
+    }
+
+    /** A stream row is ordered at the last microsecond of its millisecond. */
+    StoredRow(RowWrite row, StreamRecord record) {
+      this(row, Math.floorDiv(record.orderMicros(), 1000) * 1000 + 999, 0, record);
     }
 
     StoredRow(Correction correction) {
@@ -69,10 +74,6 @@ record KeyState(
     /** Returns the earliest time of an erasure that removes the row's values. */
     long getErasableMicros() {
       return truncateStreamTime(Math.min(row.eventTimeMicros(), orderMicros));
-    }
-
-    private long getOrderMillis() {
-      return Math.floorDiv(orderMicros, 1000);
     }
 
     private long truncateStreamTime(long micros) {
@@ -185,13 +186,7 @@ record KeyState(
             stored.record);
   }
 
-  /** Returns the winner, with the later order time of the two. */
   private static StoredRow selectNewer(@Nullable StoredRow stored, StoredRow row) {
-    if (stored == null) {
-      return row;
-    }
-    StoredRow winner = row.outranks(stored) ? row : stored;
-    long orderMicros = Math.max(row.orderMicros, stored.orderMicros);
-    return new StoredRow(winner.row, orderMicros, winner.correctionNumber, winner.record);
+    return stored == null || row.outranks(stored) ? row : stored;
   }
 }

@@ -40,13 +40,6 @@ final class DataWriter {
   private static final long MAX_DELAY_MICROS = 8_000_000;
   private static final long MAX_LEAD_MICROS = 3_000_000;
 
-  /**
-   * No load's as-of time is in the millisecond at this distance from a row's regular time. It
-   * avoids the known issue {@code as-of-time-splits-millisecond}, and must become 0 once that is
-   * fixed.
-   */
-  private static final long JITTER_START_MICROS = 7000;
-
   private final Caller caller;
   private final int keyCount;
   private final Writer writer;
@@ -236,17 +229,14 @@ final class DataWriter {
         ? row
         : new RowWrite(
             row.key(),
-            row.eventTimeMicros() + JITTER_START_MICROS + random.nextInt(1000),
+            row.eventTimeMicros() + random.nextInt(1000),
             row.createdTimeMicros(),
             row.deleted());
   }
 
   private RowWrite createRowInSameMillisecond(RowWrite other) {
     RandomGenerator random = caller.getRandom();
-    long eventMicros = other.eventTimeMicros();
-    if (eventMicros % Writer.EVENT_TIME_RESOLUTION_MICROS != 0) {
-      eventMicros += random.nextInt(1000) - eventMicros % 1000;
-    }
+    long eventMicros = Timestamps.truncateToMillis(other.eventTimeMicros()) + random.nextInt(1000);
     RowWrite row = writer.createRow(other.key(), 0, random.nextInt(4) == 0);
     return new RowWrite(row.key(), eventMicros, row.createdTimeMicros(), row.deleted());
   }

@@ -13,6 +13,7 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.AbandonDataChange;
 import dev.genlock.protocol.admin.AdminRequest.BeginReplace;
 import dev.genlock.protocol.admin.AdminRequest.GetHistory;
@@ -29,6 +30,7 @@ import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.DataVersionReady;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +67,26 @@ class DataVersionTest extends DataVersionFixture {
     assertThat(call(new GetHistory("stats", 1)).entries())
         .extracting(HistoryReply.Entry::caller, HistoryReply.Entry::summary)
         .containsExactly(tuple("loader", "stats@1, 10 rows, replace, data version 1"));
+  }
+
+  @Test
+  void snapshotOfDailyRowsCoversTheStreamRowsOfItsMillisecond() {
+    Instant midnight = getNow().truncatedTo(ChronoUnit.DAYS);
+    assertThat(beginReplace(midnight, midnight)).isEqualTo(midnight);
+
+    long token = call(new AdminRequest.OpenWriter("stats", 1, "job")).token();
+    call(ContinuityFixture.createCheckpoint(1, "job", token, 1L, null));
+
+    assertThat(beginReplace(midnight, midnight)).isEqualTo(midnight.plusNanos(999_000));
+    assertThat(beginReplace(null, midnight)).isEqualTo(midnight.plusNanos(999_000));
+    assertThat(beginReplace(midnight, midnight.minusNanos(1000))).isEqualTo(midnight);
+    assertThat(beginReplace(null, midnight.plusNanos(1000))).isEqualTo(midnight.plusNanos(1000));
+  }
+
+  /** Returns the as-of time of the staged version. */
+  private Instant beginReplace(Instant asOf, Instant newestEventTime) {
+    call(new AdminRequest.BeginReplace("stats", 1, asOf, newestEventTime, 10, 0, null, List.of()));
+    return Timestamps.toInstant(findSource(1).findStagedVersion().asOfMicros());
   }
 
   @Test

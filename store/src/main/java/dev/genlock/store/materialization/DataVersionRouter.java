@@ -111,13 +111,11 @@ final class DataVersionRouter {
 
   private Result addWrittenRow(
       ShardState state, Write.Kind kind, IndexedSource source, RowBlockReader key, long nowMicros) {
-    // The merge comes first, because it can raise the order time that the floors apply to.
-    boolean hasStoredRow = findStoredRow(state, source.getId(), key);
-    long storedMicros = hasStoredRow ? storedRow.getOrderMicros() : Long.MIN_VALUE;
-    Outcome outcome = hasStoredRow ? operator.merge(row, storedRow) : Outcome.REPLACES;
     if (!filter.isRetained(row, getWriteFloorMicros(source.generation(), nowMicros))) {
       return Result.SUPERSEDED;
     }
+    boolean hasStoredRow = findStoredRow(state, source.getId(), key);
+    Outcome outcome = hasStoredRow ? operator.merge(row, storedRow) : Outcome.REPLACES;
     long orderMicros = row.getOrderMicros();
     boolean isLate = orderMicros <= source.served().asOfMicros();
     Result result;
@@ -136,20 +134,14 @@ final class DataVersionRouter {
           kind == Write.Kind.MERGE
               && row.readPosition().compareIgnoringContent(storedRow.readPosition()) == 0;
       result = isTied ? Result.TIED : Result.SUPERSEDED;
-      saveWinner(outcome, source.getId(), key);
     }
     DataVersion archive = isLate ? source.findArchiveFor(orderMicros) : null;
     if (archive != null) {
       addToTable(state, TableIds.toArchive(archive.tableId()), key);
     }
-    // A loser stays out, because its winner may expire before the version merge has copied it. One
-    // that has raised its winner must raise that copy too, if the merge makes one.
+    // A loser stays out, because its winner may expire before the version merge has copied it.
     DataVersion staged = source.staged();
-    if (staged != null
-        && orderMicros > staged.asOfMicros()
-        && (outcome.isSaved()
-            || isLate
-            || (outcome == Outcome.UPDATES_WINNER && storedMicros > staged.asOfMicros()))) {
+    if (staged != null && orderMicros > staged.asOfMicros() && (outcome.isSaved() || isLate)) {
       addToTable(state, TableIds.toStaged(source.getId()), key);
     }
     return result;
@@ -174,9 +166,8 @@ final class DataVersionRouter {
   }
 
   private void saveWinner(Outcome outcome, int tableId, RowBlockReader key) {
-    if (outcome == Outcome.REPLACES || outcome == Outcome.UPDATES_WINNER) {
-      RowSlice winner = outcome.isSaved() ? row : storedRow;
-      entry.addSourceRow(tableId, keyHash, key, winner.bytes, winner.offset, winner.length);
+    if (outcome == Outcome.REPLACES) {
+      entry.addSourceRow(tableId, keyHash, key, row.bytes, row.offset, row.length);
     }
   }
 

@@ -12,10 +12,8 @@ interface MergeOperator {
     REPLACES,
     /** The table has the incoming row already. */
     EQUALS,
-    /** The stored row wins, and is unchanged. */
-    LOSES,
-    /** The stored row wins, but has changed, and must be written again. */
-    UPDATES_WINNER;
+    /** The stored row wins. */
+    LOSES;
 
     /** Returns whether the table holds the incoming row afterwards. */
     boolean isSaved() {
@@ -23,6 +21,5 @@ interface MergeOperator {
     }
   }
 
-  /** Returns the outcome. The winner's slice then refers to the merged row. */
   Outcome merge(RowSlice row, RowSlice storedRow);
 }

@@ -116,12 +116,7 @@ final class RowMerger {
     int tableId = DataVersionRouter.getOwnTableId(write.kind, source, id);
     return !TableIds.isArchive(tableId)
         && entry.findCurrentRow(state, tableId, expandedRow.computeKeyHash(), expandedRow)
-        && isCurrentRow(new RowSlice().setRow(expandedRow));
-  }
-
-  private boolean isCurrentRow(RowSlice row) {
-    RowSlice currentRow = entry.getCurrentRow(new RowSlice());
-    return row.compareRow(currentRow) == 0 && row.getOrderMicros() == currentRow.getOrderMicros();
+        && new RowSlice().setRow(expandedRow).compareRow(entry.getCurrentRow(new RowSlice())) == 0;
   }
 
   /** Throws if a written generation was retired after the write arrived. */

@@ -4,7 +4,6 @@ import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.DataVersion;
-import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowHeader;
@@ -44,7 +43,7 @@ class StreamRowTest {
   @ValueSource(booleans = {false, true})
   void asOfTimeHidesNoRowThatIsDatedLaterInItsMillisecond(boolean hasStreamOrigin) {
     shard.replace(900, new Row(1, 900, 1.0));
-    assertThat(write(hasStreamOrigin ? encodeRecord(0, 1, 2.0) : encodePush(0, 2.0))).isFalse();
+    assertThat(write(hasStreamOrigin ? encodeRecord(-1, 1, 2.0) : encodePush(0, 2.0))).isFalse();
     assertThat(write(hasStreamOrigin ? encodeRecord(1, 2, 3.0) : encodePush(1, 3.0))).isTrue();
     assertThat(shard.read(1)).isEqualTo(3.0);
   }
@@ -64,8 +63,7 @@ class StreamRowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "as-of-time-splits-millisecond", withExceptions = AssertionError.class)
-  void stagedVersionGetsTheWinnerThatALoserRaisesAboveItsAsOfTime() {
+  void stagedVersionGetsTheLastRecordOfTheMillisecondOfItsAsOfTime() {
     write(encodeRecord(0, 2, null));
     shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(900), new Row(1, 800, 1.0));
     shard.setStagedState(DataVersion.State.MERGING);
@@ -78,8 +76,7 @@ class StreamRowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "as-of-time-splits-millisecond", withExceptions = AssertionError.class)
-  void recordThatArrivesAfterItsHiddenSuccessorIsNotServed() {
+  void recordThatArrivesAfterItsSuccessorAtTheAsOfTimeIsNotServed() {
     shard.replace(900);
     write(encodeRecord(0, 2, null));
     write(encodeRecord(300, 1, 2.0));
@@ -88,8 +85,7 @@ class StreamRowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "as-of-time-splits-millisecond", withExceptions = AssertionError.class)
-  void rollbackServesNoRecordWhoseSuccessorItsAsOfTimeHides() {
+  void rollbackServesNoRecordWhoseSuccessorIsDatedAtItsAsOfTime() {
     shard.replace(900);
     shard.replace(950);
     write(encodeRecord(300, 1, 2.0));
@@ -97,20 +93,6 @@ class StreamRowTest {
 
     shard.rollBack(1);
 
-    assertThat(shard.read(1)).isNull();
-  }
-
-  @Test
-  void loserPassesItsTimeToAWinnerThatAVersionMergeHasCopied() {
-    write(encodeRecord(100, 2, null));
-    shard.beginLoad(800);
-    shard.setStagedState(DataVersion.State.MERGING);
-    shard.runUntilIdle();
-    assertThat(write(encodeRecord(300, 1, 2.0))).isFalse();
-    shard.seal();
-
-    byte[] row = shard.state.findRow(SOURCE_ID, KeyCodec.encodeInt64(1));
-    assertThat(RowTrailer.getOrderMicros(row, 0, row.length)).isEqualTo(START_MICROS + 300);
     assertThat(shard.read(1)).isNull();
   }
 

@@ -12,6 +12,7 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -107,10 +108,11 @@ public final class DataChangeManager {
     if (!(maxDeleteFraction >= 0 && maxDeleteFraction <= 1)) {
       throw invalidArgument("max_delete_fraction is " + maxDeleteFraction + "; expected 0 to 1");
     }
-    RetentionRules.clearUnusedFloors(editor, request.source(), Timestamps.toMicros(asOf), evidence);
+    long asOfMicros = computeAsOfMicros(editor, source, asOf, request.newestEventTime());
+    RetentionRules.clearUnusedFloors(editor, request.source(), asOfMicros, evidence);
     String missingWrites =
         DataVersionManager.describeMissingWrites(
-            editor, SourceManager.getFedIds(source), Timestamps.toMicros(asOf));
+            editor, SourceManager.getFedIds(source), asOfMicros);
     if (missingWrites != null) {
       throw new GenlockException(ErrorCode.CONFLICT, missingWrites);
     }
@@ -119,9 +121,7 @@ public final class DataChangeManager {
     List<DataChange.Part> parts = new ArrayList<>();
     for (int fedId : SourceManager.getFedIds(source)) {
       rowCounts.put(fedId, request.rowCount());
-      parts.add(
-          stageVersion(
-              editor, fedId, number, Timestamps.toMicros(asOf), DataVersion.State.LOADING));
+      parts.add(stageVersion(editor, fedId, number, asOfMicros, DataVersion.State.LOADING));
     }
     new MemoryEstimator(editor, report)
         .addKeys(rowCounts)
@@ -143,6 +143,32 @@ public final class DataChangeManager {
                 .toList(),
             request.files().size(),
             null));
+  }
+
+  /**
+   * Returns {@code asOf}, or the end of its millisecond if the load must replace the stream rows of
+   * that millisecond, which are ordered at its end. That is so if the newest loaded rows are dated
+   * exactly at its start, as daily rows are: their times have no finer resolution.
+   */
+  private static long computeAsOfMicros(
+      CatalogEditor editor,
+      SourceGeneration source,
+      Instant asOf,
+      @Nullable Instant newestEventTime) {
+    long micros = Timestamps.toMicros(asOf);
+    boolean hasStreamRows =
+        SourceManager.getFedIds(source).stream()
+            .anyMatch(
+                id ->
+                    !editor
+                        .partitions
+                        .getOrDefault(id, KnownPartitions.EMPTY)
+                        .equals(KnownPartitions.EMPTY));
+    return hasStreamRows
+            && asOf.equals(newestEventTime)
+            && micros == Timestamps.truncateToMillis(micros)
+        ? Timestamps.roundUpToEndOfMillisecond(micros)
+        : micros;
   }
 
   private static DataChange stageRollback(
