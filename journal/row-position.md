@@ -54,7 +54,7 @@ A program that forges a token can skip the history entry, which open corrections
 
 ## Stored rows
 
-Nothing is rewritten. `LegacyTrailer` reads an old trailer as a correction at its latest revoked time. The compact record has three flag bits, and the stream flag took that of
+Nothing is rewritten. `LegacyTrailer` first read an old trailer as a correction at its latest revoked time, which [revoked-times](revoked-times.md) replaced. The compact record has three flag bits, and the stream flag took that of
 the trailer. So a Kafka row is as small as a pushed one, and a row with a trailer uses the verbatim layout, about 20 bytes more; the trailer itself shrank from 32 to 16.
 Decoding a header takes about two more instructions. In nine alternating runs of `TableBenchmark` with 20,000 rows, at a load average of 70 to 110, a read took 91 to 118 ns before and 79 to 125 ns after.
 
@@ -95,7 +95,7 @@ Of 600 seeds, one failed: a correction was recorded during a switch, read the ne
 | A loser raised its winner in the served table, but not the copy in a staged version. Seed 81051 reported it. | Fixed. The loser goes to the staged version if the merge copies the winner. Copying the winner itself was rejected: it can lack a column whose backfill has passed the staged table. |
 | gRPC wrote a correction that had both `prepare_correction` and a token. | Fixed. It is refused, as in HTTP. |
 | `as-of-time-splits-millisecond` | Fixed since, as above. Its three tests pass unchanged. |
-| `old-correction-hides-later-rows` | Open. It is a wrong answer: 0.3.0 promised to serve the producer's rows that follow such a correction. Lifting them to the revoked time is not associative, since a row can meet the revoked row before the correction. |
+| `old-correction-hides-later-rows` | Fixed later, in [revoked-times](revoked-times.md). It was a wrong answer: 0.3.0 promised to serve the producer's rows that follow such a correction. Lifting them to the revoked time is not associative, since a row can meet the revoked row before the correction. |
 | `forged-token-skips-history` | Open. A primary could know the issued epochs, but tokens never expire, so a forger would reuse one. Only a signature over each shard's rows binds an entry to them. |
 | `repeated-correction-waits-for-future-row` | Open. A repeat reads the positions before it asks the ledger, which has no lookup without a proposal. |
 

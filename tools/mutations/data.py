@@ -306,13 +306,13 @@ MUTATIONS = [
     ),
     Mutation(
         "legacy-loaded-row",
-        [("VersionMerge", "getVersionMicros(row) <= input", "getOrderMicros(row) <= input")],
+        [("VersionMerge", "getVersionMicros(row) <= input", "getExpiryMicros(row) <= input")],
         "store",
         "LegacyTrailerTest",
     ),
     Mutation(
         "legacy-revoked-time",
-        [("LegacyTrailer", "return hasRevokedTime ?", "return false ?")],
+        [("LegacyTrailer", "micros -> micros == otherMicros", "micros -> false")],
         "store",
         "LegacyTrailerTest",
     ),

@@ -74,7 +74,7 @@ final class RestoreRetentions {
             .getRetentionFloorMicros(Timestamps.toMicros(index.time()));
     long oldestMicros = getOldestMicros(sourceId);
     for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
-      long rowMicros = RowTrailer.getOrderMicros(block, row.getRowOffset(), row.getRowLength());
+      long rowMicros = RowTrailer.getExpiryMicros(block, row.getRowOffset(), row.getRowLength());
       if (rowMicros >= floorMicros) {
         oldestMicros = Math.min(oldestMicros, rowMicros);
       }

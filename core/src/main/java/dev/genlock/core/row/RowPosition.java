@@ -35,9 +35,22 @@ public record RowPosition(
   /** Returns the position of an encoded row. */
   public static RowPosition read(byte[] row, int offset, int length) {
     boolean hasStreamOrigin = StreamOrigin.isPresent(row, offset);
+    long correctionNumber = RowTrailer.getCorrectionNumber(row, offset, length);
+    if (hasStreamOrigin && correctionNumber > 0) {
+      // The rows that inherited a barrier of 0.2.0 share one order time, so event times order them.
+      return new RowPosition(
+          RowTrailer.getOrderMicros(row, offset, length),
+          correctionNumber,
+          false,
+          0,
+          0,
+          RowHeader.getEventTimeMicros(row, offset),
+          StreamOrigin.getRecordOffset(row, offset),
+          RowHeader.isTombstone(row, offset));
+    }
     return new RowPosition(
         RowTrailer.getOrderMicros(row, offset, length),
-        RowTrailer.getCorrectionNumber(row, offset, length),
+        correctionNumber,
         hasStreamOrigin,
         StreamOrigin.getTieValue(row, offset, length),
         hasStreamOrigin ? StreamOrigin.getRecordOffset(row, offset) : 0,

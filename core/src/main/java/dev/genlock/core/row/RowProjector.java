@@ -40,13 +40,7 @@ public final class RowProjector {
       size = output.length;
     }
     if (RowTrailer.isPresent(row, offset)) {
-      output =
-          RowTrailer.setTrailer(
-              output,
-              0,
-              size,
-              RowTrailer.getOrderMicros(row, offset, length),
-              RowTrailer.getCorrectionNumber(row, offset, length));
+      output = RowTrailer.copyTrailer(row, offset, length, output, size);
       size = output.length;
     }
     return size;

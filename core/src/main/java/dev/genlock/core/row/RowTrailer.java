@@ -1,5 +1,7 @@
 package dev.genlock.core.row;
 
+import java.util.Arrays;
+
 /**
  * The fields that follow the values of a source row whose {@link RowPosition} is not determined by
  * its header: a correction, or what an erasure leaves of one. {@link RowHeader#TRAILER_FLAG}
@@ -32,53 +34,60 @@ public final class RowTrailer {
   }
 
   /**
-   * Returns the time by which the row is ordered and expires. It is the event time unless a trailer
-   * or a {@link StreamOrigin} states another. Offsets order the stream rows of a millisecond, so
-   * they all count at its last microsecond, and no floor can lie between two of them.
+   * Returns the time by which the row is ordered. It is the event time unless a trailer or a {@link
+   * StreamOrigin} states another. Offsets order the stream rows of a millisecond, so they all count
+   * at its last microsecond, and no floor can lie between two of them.
    */
   public static long getOrderMicros(byte[] row, int offset, int length) {
-    if (!isPresent(row, offset)) {
-      long micros = StreamOrigin.getOrderMicros(row, offset, length);
-      return StreamOrigin.isPresent(row, offset)
-          ? Timestamps.roundUpToEndOfMillisecond(micros)
-          : micros;
-    }
-    int start = offset + getValueLength(row, offset, length);
-    if (!isLegacy(row, offset)) {
-      return LittleEndian.getLong(row, start);
-    }
+    long micros = getVersionMicros(row, offset, length);
     // An old correction may have replaced a Kafka record, whose replay has stream origin.
-    long barrierMicros = LegacyTrailer.getBarrierMicros(row, start);
-    long eventMicros = RowHeader.getEventTimeMicros(row, offset);
-    return barrierMicros >= eventMicros
-        ? Timestamps.roundUpToEndOfMillisecond(barrierMicros)
-        : eventMicros;
+    return LegacyTrailer.isPresent(row, offset)
+            && new LegacyTrailer(row, offset, length).isCorrection()
+        ? Timestamps.roundUpToEndOfMillisecond(micros)
+        : micros;
   }
 
   /**
-   * Returns the time that assigns a stored row to data versions: the order time, without the
-   * revoked times of a {@link LegacyTrailer}. Loaded rows hold those too, and must not pass for
-   * written ones.
+   * Returns the time that assigns a stored row to data versions: the order time, except that a
+   * correction with a {@link LegacyTrailer} stays in the version in which its release put it.
    */
   public static long getVersionMicros(byte[] row, int offset, int length) {
-    return isLegacy(row, offset)
-        ? Math.max(
-            RowHeader.getEventTimeMicros(row, offset),
-            LegacyTrailer.getOwnBarrierMicros(row, offset + getValueLength(row, offset, length)))
-        : getOrderMicros(row, offset, length);
+    if (LegacyTrailer.isPresent(row, offset)) {
+      LegacyTrailer trailer = new LegacyTrailer(row, offset, length);
+      if (trailer.isCorrection()) {
+        return trailer.getBarrierMicros();
+      }
+    } else if (isPresent(row, offset)) {
+      return LittleEndian.getLong(row, offset + getValueLength(row, offset, length));
+    }
+    long micros = StreamOrigin.getOrderMicros(row, offset, length);
+    return StreamOrigin.isPresent(row, offset)
+        ? Timestamps.roundUpToEndOfMillisecond(micros)
+        : micros;
+  }
+
+  /**
+   * Returns the time by which the row expires: the order time, or the latest revoked time of a
+   * {@link LegacyTrailer}, whose replay the row must go on rejecting.
+   */
+  public static long getExpiryMicros(byte[] row, int offset, int length) {
+    long orderMicros = getOrderMicros(row, offset, length);
+    return LegacyTrailer.isPresent(row, offset)
+        ? new LegacyTrailer(row, offset, length)
+            .streamRevokedTimes()
+            .map(Timestamps::roundUpToEndOfMillisecond)
+            .reduce(orderMicros, Math::max)
+        : orderMicros;
   }
 
   /** Returns the correction number, or 0 if the row is no correction. */
   public static long getCorrectionNumber(byte[] row, int offset, int length) {
-    if (!isPresent(row, offset)) {
-      return 0;
+    if (LegacyTrailer.isPresent(row, offset)) {
+      LegacyTrailer trailer = new LegacyTrailer(row, offset, length);
+      return trailer.isCorrection() ? trailer.getEpoch() : 0;
     }
-    int start = offset + getValueLength(row, offset, length);
-    if (!isLegacy(row, offset)) {
-      return LittleEndian.getLong(row, start + Long.BYTES);
-    }
-    return LegacyTrailer.getBarrierMicros(row, start) >= RowHeader.getEventTimeMicros(row, offset)
-        ? LegacyTrailer.getEpoch(row, start)
+    return isPresent(row, offset)
+        ? LittleEndian.getLong(row, offset + getValueLength(row, offset, length) + Long.BYTES)
         : 0;
   }
 
@@ -92,36 +101,48 @@ public final class RowTrailer {
    */
   public static boolean followsLegacyErasure(
       byte[] row, int offset, int length, long erasureEpoch) {
-    return isLegacy(row, offset)
-        ? LegacyTrailer.getEpoch(row, offset + getValueLength(row, offset, length)) >= erasureEpoch
+    return LegacyTrailer.isPresent(row, offset)
+        ? new LegacyTrailer(row, offset, length).getEpoch() >= erasureEpoch
         : isPresent(row, offset);
   }
 
   /** Returns a copy of a row in which the given trailer replaces any other. */
   public static byte[] setTrailer(
       byte[] row, int offset, int length, long orderMicros, long correctionNumber) {
+    return replaceTrailer(
+        row, offset, length, RowHeader.TRAILER_FLAG, orderMicros, correctionNumber);
+  }
+
+  /** Returns a copy of a row whose trailer consists of {@code fields}, under {@code flag}. */
+  static byte[] replaceTrailer(byte[] row, int offset, int length, int flag, long... fields) {
     int valueLength = getValueLength(row, offset, length);
     int end = DerivedColumns.getSourceLength(row, offset, length);
-    byte[] result = new byte[valueLength + SIZE + length - end];
+    int size = fields.length * Long.BYTES;
+    byte[] result = new byte[valueLength + size + length - end];
     System.arraycopy(row, offset, result, 0, valueLength);
-    result[RowHeader.FLAGS_OFFSET] =
-        (byte) ((result[RowHeader.FLAGS_OFFSET] & ~ALL_FLAGS) | RowHeader.TRAILER_FLAG);
-    LittleEndian.putLong(result, valueLength, orderMicros);
-    LittleEndian.putLong(result, valueLength + Long.BYTES, correctionNumber);
-    System.arraycopy(row, offset + end, result, valueLength + SIZE, length - end);
+    result[RowHeader.FLAGS_OFFSET] = (byte) ((result[RowHeader.FLAGS_OFFSET] & ~ALL_FLAGS) | flag);
+    for (int i = 0; i < fields.length; i++) {
+      LittleEndian.putLong(result, valueLength + i * Long.BYTES, fields[i]);
+    }
+    System.arraycopy(row, offset + end, result, valueLength + size, length - end);
     return result;
   }
 
+  /** Returns a copy of {@code target} with the trailer of {@code row}, which must have one. */
+  static byte[] copyTrailer(byte[] row, int offset, int length, byte[] target, int targetLength) {
+    long[] fields = new long[getSize(row, offset) / Long.BYTES];
+    int start = offset + getValueLength(row, offset, length);
+    Arrays.setAll(fields, i -> LittleEndian.getLong(row, start + i * Long.BYTES));
+    return replaceTrailer(
+        target, 0, targetLength, row[offset + RowHeader.FLAGS_OFFSET] & ALL_FLAGS, fields);
+  }
+
   /**
-   * Returns a tombstone that has the row's position, without its event time and created time. Reads
-   * treat it as an absent row.
+   * Returns a tombstone that has the row's position and revoked times, without its event time and
+   * created time. Reads treat it as an absent row.
    */
   public static byte[] convertToPlaceholder(byte[] row, int offset, int length) {
-    byte[] header = new byte[RowHeader.SOURCE_HEADER_SIZE];
-    LittleEndian.putInt(header, RowHeader.TAG_OFFSET, RowHeader.getTag(row, offset));
-    LittleEndian.putLong(header, RowHeader.EVENT_TIME_OFFSET, Timestamps.MIN_MICROS);
-    header[RowHeader.FLAGS_OFFSET] = RowHeader.TOMBSTONE_FLAG | RowHeader.SOURCE_FLAG;
-    LittleEndian.putLong(header, RowHeader.CREATED_TIME_OFFSET, Timestamps.MIN_MICROS);
+    byte[] header = createFirstTombstone(RowHeader.getTag(row, offset));
     if (StreamOrigin.isPresent(row, offset)) {
       header =
           StreamOrigin.markRow(
@@ -130,12 +151,24 @@ public final class RowTrailer {
               StreamOrigin.getTieValue(row, offset, length),
               StreamOrigin.getRecordOffset(row, offset));
     }
-    return setTrailer(
-        header,
-        0,
-        header.length,
-        getOrderMicros(row, offset, length),
-        getCorrectionNumber(row, offset, length));
+    return LegacyTrailer.isPresent(row, offset)
+        ? copyTrailer(row, offset, length, header, header.length)
+        : setTrailer(
+            header,
+            0,
+            header.length,
+            getOrderMicros(row, offset, length),
+            getCorrectionNumber(row, offset, length));
+  }
+
+  /** Returns a tombstone that precedes every row of its key. */
+  public static byte[] createFirstTombstone(int tag) {
+    byte[] header = new byte[RowHeader.SOURCE_HEADER_SIZE];
+    LittleEndian.putInt(header, RowHeader.TAG_OFFSET, tag);
+    LittleEndian.putLong(header, RowHeader.EVENT_TIME_OFFSET, Timestamps.MIN_MICROS);
+    header[RowHeader.FLAGS_OFFSET] = RowHeader.TOMBSTONE_FLAG | RowHeader.SOURCE_FLAG;
+    LittleEndian.putLong(header, RowHeader.CREATED_TIME_OFFSET, Timestamps.MIN_MICROS);
+    return header;
   }
 
   public static boolean isPlaceholder(byte[] row, int offset) {
@@ -154,7 +187,10 @@ public final class RowTrailer {
     System.arraycopy(row, offset, result, 0, result.length);
     if (hasTrailer) {
       result[RowHeader.FLAGS_OFFSET] ^=
-          (byte) (isLegacy(row, offset) ? RowHeader.LEGACY_TRAILER_FLAG : RowHeader.TRAILER_FLAG);
+          (byte)
+              (LegacyTrailer.isPresent(row, offset)
+                  ? RowHeader.LEGACY_TRAILER_FLAG
+                  : RowHeader.TRAILER_FLAG);
     }
     return result;
   }
@@ -163,10 +199,6 @@ public final class RowTrailer {
     if (!isPresent(row, offset)) {
       return 0;
     }
-    return isLegacy(row, offset) ? LegacyTrailer.SIZE : SIZE;
-  }
-
-  private static boolean isLegacy(byte[] row, int offset) {
-    return (row[offset + RowHeader.FLAGS_OFFSET] & RowHeader.LEGACY_TRAILER_FLAG) != 0;
+    return LegacyTrailer.isPresent(row, offset) ? LegacyTrailer.SIZE : SIZE;
   }
 }

@@ -64,11 +64,14 @@ final class DataVersionRouter {
         kind == Write.Kind.IMPORT
             ? Long.MIN_VALUE
             : source.generation().getRemovalFloorMicros(nowMicros);
-    if (kind == Write.Kind.COPY && row.getOrderMicros() < floorMicros) {
+    if (kind == Write.Kind.COPY && row.getExpiryMicros() < floorMicros) {
       removeSupersededStagedRow(state, source, key);
     }
     int tableId = getOwnTableId(kind, source, RowExpander.getTableId(key.getTableId()));
-    return filter.isRetained(row, floorMicros) && addToTable(state, tableId, key)
+    long asOfMicros = source.getAsOfMicros(tableId);
+    return filter.isRetained(row, floorMicros)
+            && !(kind == Write.Kind.COPY && isRevoked(state, source, key, asOfMicros))
+            && addToTable(state, tableId, key, asOfMicros)
         ? Result.SAVED
         : Result.SUPERSEDED;
   }
@@ -92,15 +95,17 @@ final class DataVersionRouter {
     }
   }
 
-  /** Merges the row at the position of {@code key} into {@code tableId}, whatever its time. */
-  void addUnfilteredRow(ShardState state, int tableId, RowBlockReader key) {
+  /** Merges the row at the position of {@code key} into the staged table, whatever its time. */
+  void addUnfilteredRow(ShardState state, IndexedSource source, RowBlockReader key) {
     row.setRow(key);
     keyHash = key.computeKeyHash();
-    Outcome outcome =
-        entry.findCurrentRow(state, tableId, keyHash, key)
-            ? operator.merge(row, entry.getCurrentRow(storedRow))
-            : Outcome.REPLACES;
-    saveWinner(outcome, tableId, key);
+    if (isRevoked(state, source, key, Long.MIN_VALUE)) {
+      return;
+    }
+    int tableId = TableIds.toStaged(source.getId());
+    boolean hasStoredRow = entry.findCurrentRow(state, tableId, keyHash, key);
+    entry.getCurrentRow(storedRow);
+    mergeIntoTable(tableId, key, hasStoredRow, Long.MAX_VALUE);
   }
 
   private void selectRow(IndexedSource source, RowBlockReader key) {
@@ -115,7 +120,10 @@ final class DataVersionRouter {
       return Result.SUPERSEDED;
     }
     boolean hasStoredRow = findStoredRow(state, source.getId(), key);
-    Outcome outcome = hasStoredRow ? operator.merge(row, storedRow) : Outcome.REPLACES;
+    if (hasStoredRow && !LegacyCorrections.admitWrittenRow(row, storedRow)) {
+      return Result.SUPERSEDED;
+    }
+    Outcome outcome = hasStoredRow ? mergeRows(source.served().asOfMicros()) : Outcome.REPLACES;
     long orderMicros = row.getOrderMicros();
     boolean isLate = orderMicros <= source.served().asOfMicros();
     Result result;
@@ -137,12 +145,12 @@ final class DataVersionRouter {
     }
     DataVersion archive = isLate ? source.findArchiveFor(orderMicros) : null;
     if (archive != null) {
-      addToTable(state, TableIds.toArchive(archive.tableId()), key);
+      addToTable(state, TableIds.toArchive(archive.tableId()), key, archive.asOfMicros());
     }
     // A loser stays out, because its winner may expire before the version merge has copied it.
     DataVersion staged = source.staged();
     if (staged != null && orderMicros > staged.asOfMicros() && (outcome.isSaved() || isLate)) {
-      addToTable(state, TableIds.toStaged(source.getId()), key);
+      addToTable(state, TableIds.toStaged(source.getId()), key, staged.asOfMicros());
     }
     return result;
   }
@@ -154,15 +162,36 @@ final class DataVersionRouter {
   }
 
   /** Returns whether the table or archive holds the row afterwards. */
-  private boolean addToTable(ShardState state, int tableId, RowBlockReader key) {
+  private boolean addToTable(ShardState state, int tableId, RowBlockReader key, long asOfMicros) {
     if (TableIds.isArchive(tableId)) {
       entry.addArchivedRow(TableIds.getBaseId(tableId), key, row.bytes, row.offset, row.length);
       return true;
     }
-    Outcome outcome =
-        findStoredRow(state, tableId, key) ? operator.merge(row, storedRow) : Outcome.REPLACES;
+    return mergeIntoTable(tableId, key, findStoredRow(state, tableId, key), asOfMicros);
+  }
+
+  private boolean mergeIntoTable(
+      int tableId, RowBlockReader key, boolean hasStoredRow, long asOfMicros) {
+    Outcome outcome = hasStoredRow ? mergeRows(asOfMicros) : Outcome.REPLACES;
     saveWinner(outcome, tableId, key);
+    if (outcome != Outcome.REPLACES
+        && LegacyCorrections.inheritRevokedTimes(storedRow, row, asOfMicros)) {
+      entry.addSourceRow(
+          tableId, keyHash, key, storedRow.bytes, storedRow.offset, storedRow.length);
+    }
     return outcome.isSaved();
+  }
+
+  private Outcome mergeRows(long asOfMicros) {
+    return LegacyCorrections.mergeRows(operator, row, storedRow, asOfMicros);
+  }
+
+  /** Returns whether the key's served row revokes the row in a version with {@code asOfMicros}. */
+  private boolean isRevoked(
+      ShardState state, IndexedSource source, RowBlockReader key, long asOfMicros) {
+    return row.getOrderMicros() > asOfMicros
+        && entry.findCurrentRow(state, source.getId(), keyHash, key)
+        && LegacyCorrections.revokes(entry.getCurrentRow(storedRow), row, asOfMicros);
   }
 
   private void saveWinner(Outcome outcome, int tableId, RowBlockReader key) {

@@ -54,7 +54,7 @@ final class ErasureIndex {
 
   /** Returns whether {@code erasure} removes the row, given that it names the row's key. */
   static boolean isErased(Erasure erasure, byte[] row, int offset, int length) {
-    long rowMicros = RowTrailer.getOrderMicros(row, offset, length);
+    long rowMicros = RowTrailer.getExpiryMicros(row, offset, length);
     if (!RowTrailer.isPlaceholder(row, offset)) {
       rowMicros = Math.min(rowMicros, RowHeader.getEventTimeMicros(row, offset));
     }
@@ -79,7 +79,7 @@ final class ErasureIndex {
     return erasure != null
             && erasure.coversStoredRows()
             && isErased(erasure, row, offset, length)
-            && !coversTime(erasure, row, offset, RowTrailer.getOrderMicros(row, offset, length))
+            && !coversTime(erasure, row, offset, RowTrailer.getExpiryMicros(row, offset, length))
         ? RowTrailer.convertToPlaceholder(row, offset, length)
         : null;
   }

@@ -57,6 +57,11 @@ record IndexedSource(
     return new GenerationName(generation.definition().name(), generation.number());
   }
 
+  /** Returns the as-of time of the served or staged version that a {@link TableIds id} names. */
+  long getAsOfMicros(int tableId) {
+    return (staged != null && TableIds.isStaged(tableId) ? staged : served).asOfMicros();
+  }
+
   /** Returns the table id of the staged version, or 0. */
   int getStagedVersionId() {
     return staged == null ? 0 : staged.tableId();

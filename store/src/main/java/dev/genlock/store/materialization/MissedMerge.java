@@ -5,7 +5,6 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.state.MergeInput;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.state.TableIds;
 import java.util.ArrayDeque;
 
 /**
@@ -24,7 +23,6 @@ final class MissedMerge {
   private final WriteQueue archivedRows;
 
   private final MergeInput servedRows;
-  private final int stagedTableId;
 
   MissedMerge(ShardContext shard, IndexedSource source, ShardTable table) {
     this.source = source;
@@ -33,7 +31,7 @@ final class MissedMerge {
     archivedRows =
         new WriteQueue(
             shard, BackgroundTask.MAX_PAGES_PER_ENTRY * node.limits.backfillBytes(), null);
-    stagedTableId = TableIds.toStaged(source.getId());
+
     archives.addAll(
         MergeInput.listInputs(
             state, source.generation(), table.getVersionId(), table.getStagedVersionId()));
@@ -82,6 +80,8 @@ final class MissedMerge {
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       if (input.includesRow(row)) {
         copiedRows.append(row.getTableId(), row);
+      } else if (input.equals(servedRows)) {
+        LegacyCorrections.appendRevokedTimes(source, row, copiedRows);
       }
     }
     return copiedRows;
@@ -89,7 +89,7 @@ final class MissedMerge {
 
   private void addRows(RowBlockWriter rows) {
     for (RowBlockReader row = rows.createReader(); row.next(); ) {
-      node.router.addUnfilteredRow(state, stagedTableId, row);
+      node.router.addUnfilteredRow(state, source, row);
     }
   }
 }

@@ -18,9 +18,9 @@ final class RowFilter {
     erasure = erasures.findErasure(source, key);
   }
 
-  /** Returns whether {@code row} is neither erased nor ordered before {@code floorMicros}. */
+  /** Returns whether {@code row} is neither erased nor expired at {@code floorMicros}. */
   boolean isRetained(RowSlice row, long floorMicros) {
-    return row.getOrderMicros() >= floorMicros && !isErased(row);
+    return row.getExpiryMicros() >= floorMicros && !isErased(row);
   }
 
   boolean isErased(RowSlice row) {

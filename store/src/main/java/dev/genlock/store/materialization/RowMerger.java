@@ -1,6 +1,7 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.LegacyTrailer;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -115,6 +116,7 @@ final class RowMerger {
     }
     int tableId = DataVersionRouter.getOwnTableId(write.kind, source, id);
     return !TableIds.isArchive(tableId)
+        && !LegacyTrailer.isPresent(expandedRow.getBuffer(), expandedRow.getRowOffset())
         && entry.findCurrentRow(state, tableId, expandedRow.computeKeyHash(), expandedRow)
         && new RowSlice().setRow(expandedRow).compareRow(entry.getCurrentRow(new RowSlice())) == 0;
   }

@@ -37,6 +37,10 @@ final class RowSlice {
     return RowTrailer.getOrderMicros(bytes, offset, length);
   }
 
+  long getExpiryMicros() {
+    return RowTrailer.getExpiryMicros(bytes, offset, length);
+  }
+
   long getEventTimeMicros() {
     return RowHeader.getEventTimeMicros(bytes, offset);
   }

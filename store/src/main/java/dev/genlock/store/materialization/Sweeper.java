@@ -221,7 +221,7 @@ final class Sweeper {
 
   private static boolean isRemoved(
       byte[] row, int offset, int length, @Nullable Erasure erasure, long floorMicros) {
-    return RowTrailer.getOrderMicros(row, offset, length) < floorMicros
+    return RowTrailer.getExpiryMicros(row, offset, length) < floorMicros
         || (erasure != null && ErasureIndex.isErased(erasure, row, offset, length));
   }
 }

@@ -126,9 +126,10 @@ final class VersionMerge extends BackgroundTask {
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       if (getVersionMicros(row) <= input.afterMicros) {
-        continue;
-      }
-      if (getOrderMicros(row) < expiredBeforeMicros) {
+        if (isServed) {
+          LegacyCorrections.appendRevokedTimes(source, row, copiedRows);
+        }
+      } else if (getExpiryMicros(row) < expiredBeforeMicros) {
         node.router.removeSupersededStagedRow(shard.state(), source, row);
       } else {
         copiedRows.append(row.getTableId(), row);
@@ -181,7 +182,7 @@ final class VersionMerge extends BackgroundTask {
     shard.state().getPrefetcher().flush();
     long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
     for (RowBlockReader row = page.createReader(); row.next(); ) {
-      if (getOrderMicros(row) < floorMicros
+      if (getExpiryMicros(row) < floorMicros
           || RowHeader.isTombstone(row.getBuffer(), row.getRowOffset())) {
         continue;
       }
@@ -204,11 +205,11 @@ final class VersionMerge extends BackgroundTask {
         || RowHeader.isTombstone(node.entry.currentRow, node.entry.currentOffset);
   }
 
-  private static long getVersionMicros(RowBlockReader row) {
-    return RowTrailer.getVersionMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength());
+  private static long getExpiryMicros(RowBlockReader row) {
+    return RowTrailer.getExpiryMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength());
   }
 
-  private static long getOrderMicros(RowBlockReader row) {
-    return RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength());
+  private static long getVersionMicros(RowBlockReader row) {
+    return RowTrailer.getVersionMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength());
   }
 }

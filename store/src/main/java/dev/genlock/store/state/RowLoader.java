@@ -40,7 +40,7 @@ final class RowLoader {
       int tableId = rows.getTableId();
       if (rows.getRowLength() > 0 && !TableIds.isArchiveRemoval(tableId)) {
         state.recordRowTime(
-            RowTrailer.getOrderMicros(bytes, rows.getRowOffset(), rows.getRowLength()));
+            RowTrailer.getExpiryMicros(bytes, rows.getRowOffset(), rows.getRowLength()));
       }
       if (TableIds.isArchive(tableId)) {
         state.applyToArchive(rows);

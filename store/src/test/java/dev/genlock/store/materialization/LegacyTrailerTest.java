@@ -8,11 +8,11 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores rows with the trailers that releases 0.2.0 and 0.3.0 stored. */
 class LegacyTrailerTest {
@@ -26,13 +26,7 @@ class LegacyTrailerTest {
   @Test
   void correctionSurvivesAReplayOfStreamOriginAndYieldsToANewCorrection() {
     restore(new Row(1, 800, 1.0), 5000, 900 * SECOND, NO_SUPERSEDED_TIME);
-    shard.submit(
-        Write.Kind.PUSH,
-        0,
-        shard.editRows(
-            shard.encodeRows(SOURCE_ID, new Row(1, 900, -1.0)),
-            row -> StreamOrigin.markRow(row, row.length, 0, 1)));
-    shard.runUntilIdle();
+    pushStreamRow(new Row(1, 900, -1.0), 1);
     assertThat(shard.read(1)).isEqualTo(1.0);
 
     shard.overwrite(new Row(1, 700, 2.0));
@@ -81,7 +75,6 @@ class LegacyTrailerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "old-correction-hides-later-rows", withExceptions = AssertionError.class)
   void rollbackServesAHiddenRowThatFollowedTheCorrectionOfAFutureRow() {
     restore(new Row(1, 800, 1.0), 7, 810 * SECOND, REVOKED_TIME);
     shard.replace(995);
@@ -90,6 +83,85 @@ class LegacyTrailerTest {
     shard.rollBack(0);
 
     assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadBetweenACorrectionAndItsFutureRowStillRejectsTheReplay(boolean isKeyInSnapshot) {
+    restore(new Row(1, 800, 1.0), 7, 810 * SECOND, REVOKED_TIME);
+    for (int asOfSeconds : new int[] {900, 910}) {
+      shard.replace(asOfSeconds, new Row(isKeyInSnapshot ? 1 : 2, 890, 2.0));
+      shard.push(new Row(1, 990, -1.0));
+      pushStreamRow(new Row(1, 990, -1.0), 1);
+      assertThat(shard.read(1)).isEqualTo(isKeyInSnapshot ? 2.0 : null);
+    }
+
+    shard.push(new Row(1, 950, 3.0));
+    shard.push(new Row(1, 990, -1.0));
+    assertThat(shard.read(1)).isEqualTo(3.0);
+  }
+
+  @Test
+  void loadedRowWithTheRevokedTimeIsServedUntilItsRollback() {
+    restore(new Row(1, 800, 1.0), 7, 810 * SECOND, REVOKED_TIME);
+    shard.replace(995, new Row(1, 990, 2.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+
+    shard.push(new Row(1, 990, -1.0));
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void archivedRevokedRowDoesNotHideALaterWrite() {
+    shard.push(new Row(1, 990, -1.0));
+    shard.replace(700);
+    restore(new Row(1, 800, 1.0), 7, 810 * SECOND, REVOKED_TIME);
+    shard.replace(995);
+    shard.push(new Row(1, 850, 2.0));
+
+    shard.rollBack(0);
+
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  void newCorrectionKeepsTheRevokedTimeAndYieldsToLaterRows() {
+    restore(new Row(1, 800, 1.0), 7, 810 * SECOND, REVOKED_TIME);
+    shard.overwrite(new Row(1, 700, 2.0));
+    shard.push(new Row(1, 990, -1.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+
+    shard.push(new Row(1, 850, 3.0));
+    assertThat(shard.read(1)).isEqualTo(3.0);
+    shard.overwrite(new Row(1, 990, 4.0));
+    assertThat(shard.read(1)).isEqualTo(4.0);
+  }
+
+  /** {@code correctionField} is the third field of a trailer of 0.3.0, or of 0.2.0. */
+  @ParameterizedTest
+  @ValueSource(longs = {REVOKED_TIME, 810 * SECOND})
+  void newestRowAfterTheCorrectionIsServedInAnyOrderOfArrival(long correctionField) {
+    Random random = new Random(1);
+    for (int key = 0; key < 100; key++) {
+      restore(
+          new Row(key, 800, 800.0),
+          7,
+          (correctionField == REVOKED_TIME ? 810 : 990) * SECOND,
+          correctionField);
+      int expected = 800;
+      for (int offset = 0; offset < 6; offset++) {
+        int seconds = new int[] {805, 820, 850, 900, 990, 990, 992}[random.nextInt(7)];
+        Row row = new Row(key, seconds, (double) seconds);
+        if (random.nextBoolean()) {
+          shard.push(row);
+        } else {
+          pushStreamRow(row, offset);
+        }
+        expected = seconds > 810 && seconds != 990 ? Math.max(expected, seconds) : expected;
+        assertThat(shard.read(key)).isEqualTo((double) expected);
+      }
+    }
   }
 
   @Test
@@ -109,6 +181,16 @@ class LegacyTrailerTest {
     assertThat(shard.read(1)).isEqualTo(2.0);
   }
 
+  private void pushStreamRow(Row pushed, long recordOffset) {
+    shard.submit(
+        Write.Kind.PUSH,
+        0,
+        shard.editRows(
+            shard.encodeRows(SOURCE_ID, pushed),
+            row -> StreamOrigin.markRow(row, row.length, 0, recordOffset)));
+    shard.runUntilIdle();
+  }
+
   private void restore(Row stored, long epoch, long barrierMicros, long thirdField) {
     byte[] block =
         shard.editRows(
@@ -119,6 +201,8 @@ class LegacyTrailerTest {
               LittleEndian.putLong(result, row.length, epoch);
               LittleEndian.putLong(result, row.length + Long.BYTES, barrierMicros);
               LittleEndian.putLong(result, row.length + 2 * Long.BYTES, thirdField);
+              LittleEndian.putLong(
+                  result, row.length + 3 * Long.BYTES, Long.reverseBytes(REVOKED_TIME));
               return result;
             });
     shard.changeSource(source -> source.withRestoring(true));
