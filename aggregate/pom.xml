@@ -14,13 +14,17 @@
   <description>Windowed aggregates over the events of one key.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-transform</allowed.modules>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-transform</artifactId>
     </dependency>
     <dependency>
       <groupId>com.dynatrace.hash4j</groupId>

@@ -110,6 +110,15 @@ public final class Accumulator {
     };
   }
 
+  /** Returns whether a numeric result is read with {@link AggregateResult#getLong}. */
+  boolean hasIntegerResult() {
+    return switch (function) {
+      case COUNT, DISTINCT_COUNT, APPROX_DISTINCT -> true;
+      case MEAN, VARIANCE, APPROX_PERCENTILE, DECAYED_SUM -> false;
+      default -> !hasFloatInput();
+    };
+  }
+
   /** Returns the index of the tile that contains {@code timeMicros}. */
   public long getTileIndex(long timeMicros) {
     return stepMicros == 0 ? 0 : Math.floorDiv(timeMicros, stepMicros);

@@ -36,8 +36,18 @@ final class FeatureCompiler {
   /** Compiles every feature of the generation {@code view}, or throws for the first invalid one. */
   static List<FeatureProgram> compileAll(
       FeatureView view, Scope scope, RowLayout layout, boolean hasRelease1Limits) {
+    return compileAll(view, view.features(), scope, layout, hasRelease1Limits);
+  }
+
+  /** Compiles {@code features}, which belong to {@code view}. */
+  static List<FeatureProgram> compileAll(
+      FeatureView view,
+      List<FeatureDefinition> features,
+      Scope scope,
+      RowLayout layout,
+      boolean hasRelease1Limits) {
     List<FeatureProgram> programs = new ArrayList<>();
-    for (FeatureDefinition feature : view.features()) {
+    for (FeatureDefinition feature : features) {
       try {
         programs.add(compile(scope, layout, feature, hasRelease1Limits));
       } catch (GenlockException e) {

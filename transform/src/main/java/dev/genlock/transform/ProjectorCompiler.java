@@ -65,7 +65,7 @@ final class ProjectorCompiler {
     }
   }
 
-  ViewProjector compile() {
+  ViewProjector compile(ViewProjector.@Nullable AggregateSelection aggregateSelection) {
     int[] sectionEnds = new int[7];
     addNullMoves();
     sectionEnds[0] = stepCount;
@@ -93,7 +93,7 @@ final class ProjectorCompiler {
       FeatureProgram program = programs.get(features[computedColumns[i]]);
       Arrays.stream(((FeatureProgram.Primitive) program).code()).forEach(this::addStep);
     }
-    return new ViewProjector(Arrays.copyOf(steps, stepCount), sectionEnds, source, selected, whole);
+    return new ViewProjector(Arrays.copyOf(steps, stepCount), sectionEnds, source, selected, whole, aggregateSelection);
   }
 
   /**

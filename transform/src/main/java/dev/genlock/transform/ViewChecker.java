@@ -49,7 +49,7 @@ public final class ViewChecker {
    */
   public static ViewDefinition check(ViewDefinition view) {
     if (view.isAggregate()) {
-      throw invalidArgument("view " + view.name() + ": windowed aggregates are not available yet");
+      return checkAggregates(view);
     }
     return view.withFeatures(
         new ViewChecker(Scope.of(view.source()), false).checkFeatures(view, Dialects.FIRST));
@@ -82,9 +82,31 @@ public final class ViewChecker {
         view.name(), view.request(), inputs, features, view.description(), view.owner());
   }
 
-  private List<FeatureDefinition> checkFeatures(FeatureView view, int firstDialect) {
+  /** A feature gets the later of the dialects of its expression and its filter. */
+  private static ViewDefinition checkAggregates(ViewDefinition view) {
+    AggregateInputs inputs = new AggregateInputs(view, Dialects.LATEST);
+    List<FeatureDefinition> checkedInputs =
+        new ViewChecker(Scope.of(view.source()), true)
+            .checkFeatures(view, inputs.getInputs(), Dialects.FIRST);
     List<FeatureDefinition> features = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
+      features.add(
+          feature.withDialect(
+              inputs.listInputs(features.size()).stream()
+                  .mapToInt(index -> checkedInputs.get(index).getEffectiveDialect())
+                  .reduce(Dialects.FIRST, Math::max)));
+    }
+    return view.withFeatures(features);
+  }
+
+  private List<FeatureDefinition> checkFeatures(FeatureView view, int firstDialect) {
+    return checkFeatures(view, view.features(), firstDialect);
+  }
+
+  private List<FeatureDefinition> checkFeatures(
+      FeatureView view, List<FeatureDefinition> declared, int firstDialect) {
+    List<FeatureDefinition> features = new ArrayList<>();
+    for (FeatureDefinition feature : declared) {
       try {
         features.add(checkFeature(feature, firstDialect));
       } catch (GenlockException e) {

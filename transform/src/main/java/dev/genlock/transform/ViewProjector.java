@@ -1,5 +1,7 @@
 package dev.genlock.transform;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.FeatureStatus;
@@ -34,7 +36,11 @@ public final class ViewProjector {
     void loadRange(int start, int end);
   }
 
+  /** The features of an aggregate view whose inputs a projector computes from each event. */
+  public record AggregateSelection(ViewTransform transform, BitSet features) {}
+
   private final long[] steps;
+  private final @Nullable AggregateSelection aggregateSelection;
   private final int nullMovesEnd;
   private final int slotMovesEnd;
   private final int linearFormsEnd;
@@ -50,7 +56,9 @@ public final class ViewProjector {
   private final int maxVariableBytes;
 
   ViewProjector(
-      long[] steps, int[] sectionEnds, RowLayout source, RowLayout selected, RowLayout whole) {
+      long[] steps, int[] sectionEnds, RowLayout source, RowLayout selected, RowLayout whole,
+      @Nullable AggregateSelection aggregateSelection) {
+    this.aggregateSelection = aggregateSelection;
     this.steps = steps;
     nullMovesEnd = sectionEnds[0];
     slotMovesEnd = sectionEnds[1];
@@ -68,6 +76,11 @@ public final class ViewProjector {
   /** Creates the array that one thread passes to {@link #project} of any projector. */
   public static long[] createScratch() {
     return new long[POSITIONS_INDEX + Names.MAX_FIELD_COUNT];
+  }
+
+  /** Returns null for a plain view. */
+  public @Nullable AggregateSelection findAggregateSelection() {
+    return aggregateSelection;
   }
 
   /** Returns the approximate memory that the projector holds. */

@@ -1,5 +1,6 @@
 package dev.genlock.transform;
 
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.Fingerprints;
@@ -18,7 +19,10 @@ import java.util.TreeMap;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The compiled features of one view generation. Immutable and thread-safe. */
+/**
+ * The compiled features of one view generation. Of an aggregate view it computes the {@link
+ * AggregateInputs} of one event instead. Immutable and thread-safe.
+ */
 public final class ViewTransform {
   /**
    * The largest arithmetic expression that is computed on read, at about 1.5 ns per node. Stored
@@ -36,28 +40,39 @@ public final class ViewTransform {
   private final long[] stepLimits;
   private final @Nullable StoredColumn[] storedColumnsByFeature;
   private final List<StoredColumn> storedColumns;
+  private final @Nullable AggregateInputs aggregateInputs;
 
   private ViewTransform(
       ViewDefinition view,
       RowLayout sourceLayout,
-      List<FeatureProgram> programs,
       boolean hasRelease1Limits) {
     this.sourceLayout = sourceLayout;
-    outputLayout = RowLayout.of(view);
-    this.programs = programs;
+    aggregateInputs = view.isAggregate() ? new AggregateInputs(view, Dialects.FIRST) : null;
+    List<FeatureDefinition> outputs =
+        aggregateInputs == null ? view.features() : aggregateInputs.getInputs();
+    outputLayout =
+        aggregateInputs == null
+            ? RowLayout.of(view)
+            : RowLayout.ofColumns(
+                outputs.stream()
+                    .map(input -> ColumnDefinition.of(input.name(), input.type()))
+                    .toList());
+    programs =
+        FeatureCompiler.compileAll(
+            view, outputs, Scope.of(view.source()), sourceLayout, hasRelease1Limits);
     stepLimits = CostMeter.computeStepLimits(programs);
     if (hasRelease1Limits) {
       Arrays.fill(stepLimits, CostMeter.RELEASE_1_STEP_LIMIT);
     }
     storedColumnsByFeature = new StoredColumn[programs.size()];
-    storedColumns = createStoredColumns(view);
+    storedColumns = createStoredColumns(view, outputs);
   }
 
-  private List<StoredColumn> createStoredColumns(ViewDefinition view) {
+  private List<StoredColumn> createStoredColumns(ViewDefinition view, List<FeatureDefinition> outputs) {
     Map<Long, StoredColumn> columnsById = new TreeMap<>();
     String sourceFingerprint = null;
     for (int index = 0; index < programs.size(); index++) {
-      FeatureDefinition feature = view.features().get(index);
+      FeatureDefinition feature = outputs.get(index);
       if (isComputedOnRead(programs.get(index), feature.type())) {
         continue;
       }
@@ -100,9 +115,7 @@ public final class ViewTransform {
   /** Compiles {@code view}, with the cost limits of release 0.1.0 if {@code hasRelease1Limits}. */
   public static ViewTransform compile(ViewDefinition view, boolean hasRelease1Limits) {
     RowLayout sourceLayout = SOURCE_LAYOUTS.computeIfAbsent(view.source(), RowLayout::of);
-    List<FeatureProgram> programs =
-        FeatureCompiler.compileAll(view, Scope.of(view.source()), sourceLayout, hasRelease1Limits);
-    return new ViewTransform(view, sourceLayout, programs, hasRelease1Limits);
+    return new ViewTransform(view, sourceLayout, hasRelease1Limits);
   }
 
   /** Compiles a sample view, because the first compilation loads classes for a second or more. */
@@ -137,19 +150,38 @@ public final class ViewTransform {
 
   /**
    * Creates the projector whose rows have {@code getOutputLayout().selectColumns(features)}. Any
-   * thread may call this; it takes time linear in the size of the view.
+   * thread may call this; it takes time linear in the size of the view. For an aggregate view, it
+   * selects the {@linkplain AggregateInputs#selectInputs inputs} of {@code features}.
    *
    * @param features at least one, and only indexes of the view's features
    */
   public ViewProjector createProjector(BitSet features) {
+    BitSet outputs = aggregateInputs == null ? features : aggregateInputs.selectInputs(features);
     return new ProjectorCompiler(
-            sourceLayout, outputLayout, programs, storedColumnsByFeature, features)
-        .compile();
+            sourceLayout, outputLayout, programs, storedColumnsByFeature, outputs)
+        .compile(
+            aggregateInputs == null
+                ? null
+                : new ViewProjector.AggregateSelection(this, (BitSet) features.clone()));
   }
 
   /** Returns the indexes of the source columns that the feature at {@code featureIndex} reads. */
   public List<Integer> listSourceColumns(int featureIndex) {
-    return programs.get(featureIndex).listSourceColumns();
+    return aggregateInputs == null
+        ? programs.get(featureIndex).listSourceColumns()
+        : aggregateInputs.listInputs(featureIndex).stream()
+            .flatMap(input -> programs.get(input).listSourceColumns().stream())
+            .distinct()
+            .toList();
+  }
+
+  /** Returns null unless the view is an aggregate view. */
+  public @Nullable AggregateInputs findAggregateInputs() {
+    return aggregateInputs;
+  }
+
+  public int getFeatureCount() {
+    return aggregateInputs == null ? programs.size() : aggregateInputs.getView().features().size();
   }
 
   public RowLayout getSourceLayout() {

@@ -100,6 +100,11 @@ public final class RowWriter {
     setVariable(column, ValueType.BYTES, value, 0, value.length);
   }
 
+  /** Sets a variable-length column to bytes that are a valid encoding of its type. */
+  public void setEncodedValue(int column, byte[] bytes, int offset, int size) {
+    setVariable(column, layout.getType(column), bytes, offset, size);
+  }
+
   /** Sets a {@code list<float32>} without boxing its elements. */
   public void setFloatArray(int column, float[] values) {
     int start = reserve((long) values.length * Float.BYTES);

@@ -1,0 +1,35 @@
+package dev.genlock.aggregate;
+
+/**
+ * A cursor over the stored events of one key, from newest to oldest by event time and then by the
+ * unsigned bytes of the id. It skips retractions.
+ */
+public interface EventRows {
+  /** A source row with its derived columns, and the id in its event key. */
+  interface Row {
+    /** Returns the array that holds the row and the id, and at least 8 bytes after them. */
+    byte[] getBuffer();
+
+    int getRowOffset();
+
+    int getRowLength();
+
+    int getIdOffset();
+
+    int getIdLength();
+
+    long getTimeMicros();
+  }
+
+  /** Makes the newest event the next one. */
+  void seekToEnd();
+
+  /** Makes the newest event that precedes this time and id the next one. */
+  void seekBefore(long timeMicros, byte[] id);
+
+  /** Moves to the next older event, or returns false after the oldest. */
+  boolean moveToPrevious();
+
+  /** Returns the current event, which is valid until the cursor moves. */
+  Row getRow();
+}
