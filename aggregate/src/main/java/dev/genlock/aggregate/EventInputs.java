@@ -12,7 +12,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the features of an aggregate view their inputs from one event at a time. Not thread-safe. */
+/**
+ * Gives the features of an aggregate view their inputs from one event at a time. Not thread-safe.
+ */
 public final class EventInputs {
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(ViewProjector::createScratch);
@@ -54,7 +56,9 @@ public final class EventInputs {
     return new EventInputs(view, layout, columns, null);
   }
 
-  /** Returns the inputs of {@code features} for {@link #trySetStoredRow}, for the calling thread. */
+  /**
+   * Returns the inputs of {@code features} for {@link #trySetStoredRow}, for the calling thread.
+   */
   static EventInputs createForStoredRows(ViewAggregator view, BitSet features) {
     ViewTransform transform = view.getInputTransform();
     AggregateInputs inputs = view.inputs;
@@ -72,7 +76,9 @@ public final class EventInputs {
         transform.createProjector(features));
   }
 
-  /** Selects the event for which an evaluator of the view's input transform gave {@code inputRow}. */
+  /**
+   * Selects the event for which an evaluator of the view's input transform gave {@code inputRow}.
+   */
   public void setInputRow(byte[] inputRow, int inputOffset) {
     row = inputRow;
     offset = inputOffset;
@@ -82,10 +88,7 @@ public final class EventInputs {
   boolean trySetStoredRow(EventRows.Row event) {
     byte[] buffer = event.getBuffer();
     if (projector == null) {
-      // A store of a reference passes the collector's barrier.
-      if (row != buffer) {
-        row = buffer;
-      }
+      row = buffer;
       offset = event.getRowOffset();
       return RowHeader.getTag(buffer, offset) == layout.getTag();
     }

@@ -93,7 +93,8 @@ final class ProjectorCompiler {
       FeatureProgram program = programs.get(features[computedColumns[i]]);
       Arrays.stream(((FeatureProgram.Primitive) program).code()).forEach(this::addStep);
     }
-    return new ViewProjector(Arrays.copyOf(steps, stepCount), sectionEnds, source, selected, whole, aggregateSelection);
+    return new ViewProjector(
+        Arrays.copyOf(steps, stepCount), sectionEnds, source, selected, whole, aggregateSelection);
   }
 
   /**

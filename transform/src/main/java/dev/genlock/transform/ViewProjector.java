@@ -1,7 +1,5 @@
 package dev.genlock.transform;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.FeatureStatus;
@@ -9,6 +7,8 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowTrailer;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a row of some features of a view generation from a source row and its {@link
@@ -56,7 +56,11 @@ public final class ViewProjector {
   private final int maxVariableBytes;
 
   ViewProjector(
-      long[] steps, int[] sectionEnds, RowLayout source, RowLayout selected, RowLayout whole,
+      long[] steps,
+      int[] sectionEnds,
+      RowLayout source,
+      RowLayout selected,
+      RowLayout whole,
       @Nullable AggregateSelection aggregateSelection) {
     this.aggregateSelection = aggregateSelection;
     this.steps = steps;

@@ -1,7 +1,7 @@
 package dev.genlock.transform;
 
-import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.InitialLoad;
@@ -42,10 +42,7 @@ public final class ViewTransform {
   private final List<StoredColumn> storedColumns;
   private final @Nullable AggregateInputs aggregateInputs;
 
-  private ViewTransform(
-      ViewDefinition view,
-      RowLayout sourceLayout,
-      boolean hasRelease1Limits) {
+  private ViewTransform(ViewDefinition view, RowLayout sourceLayout, boolean hasRelease1Limits) {
     this.sourceLayout = sourceLayout;
     aggregateInputs = view.isAggregate() ? new AggregateInputs(view, Dialects.FIRST) : null;
     List<FeatureDefinition> outputs =
@@ -68,7 +65,8 @@ public final class ViewTransform {
     storedColumns = createStoredColumns(view, outputs);
   }
 
-  private List<StoredColumn> createStoredColumns(ViewDefinition view, List<FeatureDefinition> outputs) {
+  private List<StoredColumn> createStoredColumns(
+      ViewDefinition view, List<FeatureDefinition> outputs) {
     Map<Long, StoredColumn> columnsById = new TreeMap<>();
     String sourceFingerprint = null;
     for (int index = 0; index < programs.size(); index++) {
