@@ -39,12 +39,12 @@ public final class RowTrailer {
    * at its last microsecond, and no floor can lie between two of them.
    */
   public static long getOrderMicros(byte[] row, int offset, int length) {
-    long micros = getVersionMicros(row, offset, length);
+    long versionMicros = getVersionMicros(row, offset, length);
     // An old correction may have replaced a Kafka record, whose replay has stream origin.
     return LegacyTrailer.isPresent(row, offset)
             && new LegacyTrailer(row, offset, length).isCorrection()
-        ? Timestamps.roundUpToEndOfMillisecond(micros)
-        : micros;
+        ? Timestamps.roundUpToEndOfMillisecond(versionMicros)
+        : versionMicros;
   }
 
   /**
