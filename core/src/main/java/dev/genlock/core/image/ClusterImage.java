@@ -12,6 +12,7 @@ import org.pcollections.TreePMap;
  * costs time logarithmic in the image size and iteration order is deterministic.
  *
  * @param clusterVersion see {@link ClusterVersion}
+ * @param delegateTerms by first epoch: the current term, and earlier ones whose leases may last
  */
 public record ClusterImage(
     long epoch,
@@ -22,13 +23,15 @@ public record ClusterImage(
     PSortedMap<String, Deployment> deployments,
     PSortedMap<String, NodeInfo> nodes,
     PSortedMap<Integer, Roster> rosters,
-    PSortedMap<Long, Erasure> erasures) {
+    PSortedMap<Long, Erasure> erasures,
+    PSortedMap<Long, DelegateTerm> delegateTerms) {
   public static final ClusterImage EMPTY = createEmpty(ClusterVersion.INITIAL);
 
   public static ClusterImage createEmpty(int clusterVersion) {
     return new ClusterImage(
         0,
         clusterVersion,
+        TreePMap.empty(),
         TreePMap.empty(),
         TreePMap.empty(),
         TreePMap.empty(),
@@ -42,6 +45,13 @@ public record ClusterImage(
   public boolean isLive(String nodeId) {
     NodeInfo node = nodes.get(nodeId);
     return node != null && node.live();
+  }
+
+  /** Returns the term whose members extend leases on this epoch. */
+  public DelegateTerm getDelegateTerm() {
+    return delegateTerms.isEmpty()
+        ? new DelegateTerm(0, List.of())
+        : delegateTerms.lastEntry().getValue();
   }
 
   /** Returns the next image. {@code delta} must start at this epoch or hold a whole image. */
@@ -71,7 +81,8 @@ public record ClusterImage(
         delta.deployments().applyTo(base.deployments, Deployment::name),
         delta.nodes().applyTo(base.nodes, NodeInfo::id),
         delta.rosters().applyTo(base.rosters),
-        delta.erasures().applyTo(base.erasures, Erasure::id));
+        delta.erasures().applyTo(base.erasures, Erasure::id),
+        delta.delegateTerms().applyTo(base.delegateTerms, DelegateTerm::firstEpoch));
   }
 
   /** Keeps the instance of an unchanged definition, which the source's views share. */
@@ -94,7 +105,8 @@ public record ClusterImage(
         computeDelta(older.deployments, deployments),
         computeDelta(older.nodes, nodes),
         RosterDelta.create(older.rosters, computeDelta(older.rosters, rosters)),
-        computeDelta(older.erasures, erasures));
+        computeDelta(older.erasures, erasures),
+        computeDelta(older.delegateTerms, delegateTerms));
   }
 
   private static <K extends Comparable<? super K>, V> TableDelta<K, V> computeDelta(

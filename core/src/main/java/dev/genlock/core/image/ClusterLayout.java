@@ -33,7 +33,8 @@ public record ClusterLayout(
             TreePMap.empty(),
             TreePMap.empty(),
             image.rosters(),
-            image.erasures());
+            image.erasures(),
+            TreePMap.empty());
     return new ClusterLayout(
         part.computeDeltaFrom(ClusterImage.EMPTY),
         image.views().isEmpty() ? 0 : image.views().lastKey(),

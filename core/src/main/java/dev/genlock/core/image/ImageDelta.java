@@ -16,11 +16,16 @@ public record ImageDelta(
     TableDelta<String, Deployment> deployments,
     TableDelta<String, NodeInfo> nodes,
     RosterDelta rosters,
-    TableDelta<Long, Erasure> erasures) {
+    TableDelta<Long, Erasure> erasures,
+    TableDelta<Long, DelegateTerm> delegateTerms) {
 
-  /** Snapshots of format version 1 have no {@code clusterVersion} and no {@code erasures}. */
+  /** Images that earlier releases stored lack the newer components. */
   public ImageDelta {
     clusterVersion = clusterVersion == 0 ? ClusterVersion.UNVERSIONED : clusterVersion;
     erasures = erasures == null ? new TableDelta<Long, Erasure>(List.of(), List.of()) : erasures;
+    delegateTerms =
+        delegateTerms == null
+            ? new TableDelta<Long, DelegateTerm>(List.of(), List.of())
+            : delegateTerms;
   }
 }

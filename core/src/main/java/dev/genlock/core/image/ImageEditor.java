@@ -25,6 +25,7 @@ public final class ImageEditor {
   public final Table<String, NodeInfo> nodes;
   public final Table<Integer, Roster> rosters;
   public final Table<Long, Erasure> erasures;
+  public final Table<Long, DelegateTerm> delegateTerms;
 
   public ImageEditor(ClusterImage image) {
     base = image;
@@ -37,6 +38,7 @@ public final class ImageEditor {
     nodes = new Table<>(image.nodes(), NodeInfo::id);
     rosters = new Table<>(image.rosters(), Roster::shardId);
     erasures = new Table<>(image.erasures(), Erasure::id);
+    delegateTerms = new Table<>(image.delegateTerms(), DelegateTerm::firstEpoch);
   }
 
   /** Returns the epoch that the changes will have. */
@@ -74,7 +76,8 @@ public final class ImageEditor {
 
   public boolean hasChanges() {
     return newEpochRequired
-        || Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters, erasures)
+        || Stream.<Table<?, ?>>of(
+                keyspaces, sources, views, deployments, nodes, rosters, erasures, delegateTerms)
             .anyMatch(table -> !table.changedKeys.isEmpty());
   }
 
@@ -90,7 +93,8 @@ public final class ImageEditor {
         deployments.toDelta(),
         nodes.toDelta(),
         RosterDelta.create(base.rosters(), rosters.toDelta()),
-        erasures.toDelta());
+        erasures.toDelta(),
+        delegateTerms.toDelta());
   }
 
   /** Returns the image that the changes so far lead to. */

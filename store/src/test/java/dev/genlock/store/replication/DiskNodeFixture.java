@@ -107,7 +107,8 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
             empty.deployments(),
             empty.nodes(),
             rosters,
-            erasureEpoch == 0 ? empty.erasures() : TreePMap.singleton(erasure.id(), erasure));
+            erasureEpoch == 0 ? empty.erasures() : TreePMap.singleton(erasure.id(), erasure),
+            ClusterImage.EMPTY.delegateTerms());
     replicas.updateImage(image, List.of(image.computeDeltaFrom(empty)));
   }
 

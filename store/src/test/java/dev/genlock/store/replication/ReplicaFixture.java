@@ -289,6 +289,7 @@ final class ReplicaFixture implements AutoCloseable {
         createDelta(List.of()),
         createDelta(nodes),
         RosterDelta.EMPTY,
+        createDelta(List.of()),
         createDelta(List.of()));
   }
 

@@ -63,6 +63,7 @@ public final class CachedImages {
         TreePMap.empty(),
         nodes,
         rosters,
-        TreePMap.empty());
+        TreePMap.empty(),
+        ClusterImage.EMPTY.delegateTerms());
   }
 }
