@@ -14,7 +14,7 @@
   <description>The replicated registry: catalog, leases and placement.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-transform</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-transform,*:genlock-aggregate</allowed.modules>
   </properties>
 
   <dependencies>
@@ -25,6 +25,10 @@
     <dependency>
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-transform</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-aggregate</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

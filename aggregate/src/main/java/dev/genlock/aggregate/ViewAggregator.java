@@ -13,7 +13,6 @@ import dev.genlock.transform.AggregateInputs;
 import dev.genlock.transform.ViewChecker;
 import dev.genlock.transform.ViewTransform;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -64,17 +63,17 @@ public final class ViewAggregator {
   public static void checkRetention(ViewDefinition view) {
     Duration retention = view.source().retention();
     for (FeatureDefinition feature : view.features()) {
-      Window window = createWindow(feature.requireAggregation());
-      Duration span = Duration.of(window.lengthMicros + window.stepMicros, ChronoUnit.MICROS);
-      if (retention != null && (window.stepMicros == 0 || span.compareTo(retention) > 0)) {
+      Window window = Window.of(feature.requireAggregation());
+      Duration span = window.getMaxAge();
+      if (retention != null && (span == null || span.compareTo(retention) > 0)) {
         throw invalidArgument(
                 "window %s reaches beyond the retention %s of grouping %s; shorten the window, or %s"
                     .formatted(
                         window,
                         Durations.format(retention),
                         view.source().requireEvents().getGrouping().listEntityNames(),
-                        window.stepMicros == 0
-                            ? "remove the retention"
+                        span == null
+                            ? "set the retention to never"
                             : "set a retention of at least " + Durations.format(span)))
             .withContext(describeFeature(view, feature));
       }
@@ -112,7 +111,7 @@ public final class ViewAggregator {
         expressionIndex == AggregateInputs.NONE
             ? ValueType.INT64
             : inputTransform.getOutputLayout().getType(expressionIndex);
-    Window window = createWindow(aggregation);
+    Window window = Window.of(aggregation);
     Accumulator.Parameters parameters =
         new Accumulator.Parameters(
             aggregation.decimals(),
@@ -150,15 +149,6 @@ public final class ViewAggregator {
           "the length of a %s depends on the events; remove length"
               .formatted(feature.requireAggregation().function()));
     }
-  }
-
-  private static Window createWindow(Aggregation aggregation) {
-    Duration length = aggregation.window();
-    Duration step = aggregation.step();
-    if (length == null) {
-      return Window.LIFETIME;
-    }
-    return step == null ? Window.of(length) : Window.of(length, step);
   }
 
   private static String describeFeature(ViewDefinition view, FeatureDefinition feature) {

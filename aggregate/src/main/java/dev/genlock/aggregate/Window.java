@@ -3,10 +3,12 @@ package dev.genlock.aggregate;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.core.error.GenlockException.limitExceeded;
 
+import dev.genlock.core.definition.Aggregation;
 import dev.genlock.core.definition.Durations;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events that a read includes: at the time {@code T}, those dated at or after {@code floor((T -
@@ -51,6 +53,15 @@ public final class Window {
     return create(toMicros("window", length), toMicros("step", step));
   }
 
+  public static Window of(Aggregation aggregation) {
+    if (aggregation.window() == null) {
+      return LIFETIME;
+    }
+    return aggregation.step() == null
+        ? of(aggregation.window())
+        : of(aggregation.window(), aggregation.step());
+  }
+
   private static Window create(long lengthMicros, long stepMicros) {
     if (stepMicros > lengthMicros) {
       throw invalidArgument(
@@ -70,6 +81,11 @@ public final class Window {
   /** Returns the earliest event time that a read at {@code readMicros} includes. */
   public long getStartMicros(long readMicros) {
     return stepMicros == 0 ? Long.MIN_VALUE : getStartTile(readMicros) * stepMicros;
+  }
+
+  /** Returns an age that no included event reaches, or null for {@link #LIFETIME}. */
+  public @Nullable Duration getMaxAge() {
+    return stepMicros == 0 ? null : Duration.ofMillis((lengthMicros + stepMicros) / 1000);
   }
 
   /** Returns the index of the first tile that a read at {@code readMicros} includes. */

@@ -317,7 +317,8 @@ final class FakeNode {
       } else if (body instanceof ClientRequest.ReportReads) {
         return new ClientReply.Done();
       } else if (body instanceof ClientRequest.ResolveSource resolve) {
-        return new ClientReply.Source(cluster.sources.get(resolve.name()), cluster.epoch);
+        return new ClientReply.Source(
+            cluster.sources.get(resolve.name()), List.of(), cluster.epoch);
       } else if (body instanceof ClientRequest.ResolveView resolve) {
         return new ClientReply.View(
             cluster.getView(resolve.name() + "@" + resolve.number()), cluster.epoch);

@@ -21,5 +21,7 @@ public enum RefusalReason {
   /** Rule 4: another generation has different entities, so its keys cannot be compared. */
   KEYS_NOT_COMPARABLE,
   /** Rule 4: the primaries have not compared all keys yet. */
-  COMPARISON_PENDING
+  COMPARISON_PENDING,
+  /** The window of an aggregate starts before the history of its event source. */
+  WINDOW_INCOMPLETE
 }

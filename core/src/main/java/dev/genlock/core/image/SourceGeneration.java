@@ -86,6 +86,16 @@ public record SourceGeneration(
     return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
   }
 
+  /**
+   * Returns the longest normal pause between pushes: {@code max_lag}, or a longer {@code max_idle}.
+   */
+  public long getMaxPushPauseMicros() {
+    return definition.isEventSource()
+        ? Math.max(
+            getMaxLagMicros(), TimeUnit.MICROSECONDS.convert(definition.requireEvents().maxIdle()))
+        : getMaxLagMicros();
+  }
+
   /** Returns the least {@code max_lag} of the generations that a write to this one updates. */
   public long computeFedMaxLagMicros(Map<Integer, SourceGeneration> sources) {
     return projectionIds.stream()

@@ -1,17 +1,35 @@
 package dev.genlock.core.image;
 
+import dev.genlock.core.row.Timestamps;
+import java.time.Instant;
+import java.util.function.Function;
+
 /**
  * The period in which one data version of a grouping has every event. It is a statement about the
  * past, so a node that loses the registry keeps its last one, and its aggregates become STALE.
  *
  * @param tableId that of the {@link DataVersion}
  * @param completeSinceMicros a window that starts before this is INCOMPLETE; {@code Long.MIN_VALUE}
- *     admits a lifetime window
+ *     admits a lifetime window, and {@code Long.MAX_VALUE} none
  * @param watermarkMicros the time from which the staleness of the aggregates is measured
  */
 public record Watermark(int tableId, long completeSinceMicros, long watermarkMicros) {
-  /** Returns the watermark of a table of which nothing is known. */
-  public static Watermark createUnknown(int tableId) {
-    return new Watermark(tableId, Long.MAX_VALUE, 0);
+  /** Stands for {@code --complete-since beginning} in requests. */
+  public static final Instant BEGINNING = Instant.parse("0001-01-01T00:00:00Z");
+
+  private static final String BEGINNING_TEXT = "beginning";
+
+  /** Parses {@code beginning}, and leaves any other text to {@code parseTime}. */
+  public static Instant parseCompleteSince(String text, Function<String, Instant> parseTime) {
+    return text.strip().equalsIgnoreCase(BEGINNING_TEXT) ? BEGINNING : parseTime.apply(text);
+  }
+
+  /** Returns a request's time as a value of {@code completeSinceMicros}. */
+  public static long toCompleteSinceMicros(Instant time) {
+    return time.isAfter(BEGINNING) ? Timestamps.toMicros(time) : Long.MIN_VALUE;
+  }
+
+  public static String formatCompleteSince(long micros) {
+    return micros == Long.MIN_VALUE ? BEGINNING_TEXT : Timestamps.format(micros);
   }
 }

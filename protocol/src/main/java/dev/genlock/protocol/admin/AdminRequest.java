@@ -326,6 +326,7 @@ public sealed interface AdminRequest<R> {
    * @param asOf the time of the snapshot, only if the user stated it
    * @param newestEventTime the newest event time in the files, or null if they have no row
    * @param full true for a full snapshot, whose missing keys have been deleted
+   * @param completeSince from when the files hold every event of an event source, or null
    */
   record SealLoad(
       String source,
@@ -334,8 +335,20 @@ public sealed interface AdminRequest<R> {
       long expectedRowCount,
       @Nullable Instant asOf,
       @Nullable Instant newestEventTime,
-      boolean full)
+      boolean full,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince)
       implements AdminRequest<SealLoadReply>, SourceWrite {
+    public SealLoad(
+        String source,
+        int generation,
+        long rowCount,
+        long expectedRowCount,
+        @Nullable Instant asOf,
+        @Nullable Instant newestEventTime,
+        boolean full) {
+      this(source, generation, rowCount, expectedRowCount, asOf, newestEventTime, full, null);
+    }
+
     @Override
     public Class<SealLoadReply> getReplyType() {
       return SealLoadReply.class;
@@ -352,6 +365,7 @@ public sealed interface AdminRequest<R> {
    * @param byteCount as in {@link BeginLoad}
    * @param maxDeleteFraction the highest share of the fresh rows that it may delete; null for 0.5
    * @param files the names that the list of versions shows
+   * @param completeSince as in {@link SealLoad}
    */
   @SuppressWarnings("ArrayRecordComponent")
   record BeginReplace(
@@ -363,7 +377,8 @@ public sealed interface AdminRequest<R> {
       long byteCount,
       @Nullable Double maxDeleteFraction,
       List<String> files,
-      byte @Nullable [] sampleRows)
+      byte @Nullable [] sampleRows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince)
       implements BeginDataChange {
     public BeginReplace(
         String source,
@@ -383,7 +398,45 @@ public sealed interface AdminRequest<R> {
           byteCount,
           maxDeleteFraction,
           files,
+          null,
           null);
+    }
+
+    public BeginReplace(
+        String source,
+        int generation,
+        @Nullable Instant asOf,
+        @Nullable Instant newestEventTime,
+        long rowCount,
+        long byteCount,
+        @Nullable Double maxDeleteFraction,
+        List<String> files,
+        byte @Nullable [] sampleRows) {
+      this(
+          source,
+          generation,
+          asOf,
+          newestEventTime,
+          rowCount,
+          byteCount,
+          maxDeleteFraction,
+          files,
+          sampleRows,
+          null);
+    }
+
+    public BeginReplace withCompleteSince(@Nullable Instant time) {
+      return new BeginReplace(
+          source,
+          generation,
+          asOf,
+          newestEventTime,
+          rowCount,
+          byteCount,
+          maxDeleteFraction,
+          files,
+          sampleRows,
+          time);
     }
 
     /** See {@link BeginLoad#sampleRows}. */
@@ -397,7 +450,8 @@ public sealed interface AdminRequest<R> {
           byteCount,
           maxDeleteFraction,
           files,
-          rows);
+          rows,
+          completeSince);
     }
   }
 
@@ -620,9 +674,18 @@ public sealed interface AdminRequest<R> {
    *
    * @param sources as {@code name@N}
    * @param until null for the present cluster time
+   * @param since from when event sources hold every event; null only waives their gaps
    */
-  record DeclareComplete(List<String> sources, @Nullable Instant until, String reason)
-      implements Change {}
+  record DeclareComplete(
+      List<String> sources,
+      @Nullable Instant until,
+      String reason,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant since)
+      implements Change {
+    public DeclareComplete(List<String> sources, @Nullable Instant until, String reason) {
+      this(sources, until, reason, null);
+    }
+  }
 
   /** Returns the catalog for a backup. */
   record ExportCatalog() implements Query<CatalogReply> {

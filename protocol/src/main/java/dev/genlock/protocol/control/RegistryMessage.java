@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.Watermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,15 @@ public sealed interface RegistryMessage {
    *
    * @param deltas consecutive deltas from the request's {@code knownEpoch}, or one whole image
    * @param timelineId see {@link RegistryPosition}
+   * @param watermarks those of the event sources, as of {@code epoch} or later
    */
   record LeaseGrant(
       long requestId,
       long epoch,
       long clusterTimeMicros,
       List<ImageDelta> deltas,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String timelineId)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String timelineId,
+      List<Watermark> watermarks)
       implements RegistryMessage {}
 
   /**

@@ -80,8 +80,14 @@ public record ClientReply(long requestId, Body body) {
   /** One state for each requested key, in order. */
   public record Routes(List<RouteState> routes) implements Body {}
 
-  /** A source generation as of {@code epoch}. */
-  public record Source(SourceGeneration source, long epoch) implements Body {}
+  /**
+   * A source generation as of {@code epoch}.
+   *
+   * @param otherGroupings the remaining groupings, if {@code source} is the first of an event
+   *     source
+   */
+  public record Source(SourceGeneration source, List<SourceGeneration> otherGroupings, long epoch)
+      implements Body {}
 
   /** A view generation as of {@code epoch}. */
   public record View(ViewGeneration view, long epoch) implements Body {}

@@ -3,11 +3,15 @@ package dev.genlock.registry.catalog;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.coordinator.AdmissionFence;
 import dev.genlock.registry.catalog.coordinator.Coordinator;
+import dev.genlock.registry.catalog.generation.WatermarkPublisher;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
+import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
 import java.time.Duration;
@@ -109,6 +113,17 @@ public final class ReplicatedCatalog implements Catalog {
   @Override
   public boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded) {
     return coordinator != null && coordinator.tryRecordSealedShards(keyspace, onRecorded);
+  }
+
+  @Override
+  public List<Watermark> listWatermarks() {
+    return WatermarkPublisher.listWatermarks(
+        new CatalogEditor(
+            stateMachine.getState(),
+            new ImageEditor(host.getImage()),
+            host.getClusterTimeMicros(),
+            0,
+            true));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.genlock.registry.host;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ public interface Catalog {
    * starts to record that, and runs {@code onRecorded} if it succeeds.
    */
   boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded);
+
+  /** Returns the present watermarks of all event sources. */
+  List<Watermark> listWatermarks();
 
   /** Returns the memory that running backfills and loads still need on each store node. */
   Map<String, Long> getReservedBytes();

@@ -1,6 +1,7 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -31,10 +32,13 @@ final class GrantFrame {
 
   /** Returns null if the deltas are so large that they need an {@link ImageTransfer}. */
   static @Nullable GrantFrame tryEncode(
-      long epoch, List<ImageDelta> deltas, @Nullable String timelineId) {
+      long epoch,
+      List<ImageDelta> deltas,
+      @Nullable String timelineId,
+      List<Watermark> watermarks) {
     RegistryMessage.LeaseGrant grant =
         new RegistryMessage.LeaseGrant(
-            REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas, timelineId);
+            REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas, timelineId, watermarks);
     byte[] bytes =
         MessageCodec.tryEncodeVersioned(FrameType.MESSAGE, grant, ImageTransfer.WINDOW_BYTES);
     return bytes == null ? null : new GrantFrame(bytes);

@@ -3,6 +3,7 @@ package dev.genlock.registry.node;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.RegistryPosition;
@@ -12,18 +13,25 @@ import dev.genlock.registry.time.ClusterClock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lease requests, each behind a barrier that began after the request arrived. */
 final class LeaseGranter {
+  /** Within one epoch, grants share their watermarks for this long. */
+  private static final long WATERMARK_INTERVAL_MICROS = 100_000;
+
   private final RegistryState state;
   private final Proposer proposer;
   private final ImageHistory history;
   private final ImageTransfers transfers;
   private final ClusterClock clock;
   private final Witness witness;
+  private final Supplier<List<Watermark>> listWatermarks;
   private final Map<Long, GrantFrame> framesByBaseEpoch = new HashMap<>();
   private RegistryPosition framePosition = RegistryPosition.NONE;
+  private List<Watermark> watermarks = List.of();
+  private long watermarkTimeMicros;
 
   LeaseGranter(
       RegistryState state,
@@ -31,7 +39,9 @@ final class LeaseGranter {
       ImageHistory history,
       ImageTransfers transfers,
       ClusterClock clock,
-      Witness witness) {
+      Witness witness,
+      Supplier<List<Watermark>> listWatermarks) {
+    this.listWatermarks = listWatermarks;
     this.witness = witness;
     this.state = state;
     this.proposer = proposer;
@@ -59,10 +69,7 @@ final class LeaseGranter {
     }
     RegistryPosition position =
         new RegistryPosition(state.getTimelines().findCurrentId(), image.epoch());
-    if (!framePosition.equals(position)) {
-      framesByBaseEpoch.clear();
-      framePosition = position;
-    }
+    discardOutdatedFrames(position);
     long baseEpoch = connection.selectBaseEpoch(request.knownEpoch(), clock.getTimeMicros());
     GrantFrame frame = framesByBaseEpoch.get(baseEpoch);
     if (frame == null) {
@@ -73,7 +80,7 @@ final class LeaseGranter {
         return;
       }
       List<ImageDelta> deltas = history.getDeltas(baseEpoch, image);
-      frame = GrantFrame.tryEncode(image.epoch(), deltas, position.timelineId());
+      frame = GrantFrame.tryEncode(image.epoch(), deltas, position.timelineId(), watermarks);
       if (frame == null) {
         connection.send(transfers.startTransfer(deltas));
         return;
@@ -82,6 +89,21 @@ final class LeaseGranter {
     }
     witness.recordGrant(new ProcessRef(request.nodeId(), request.incarnation()), image);
     connection.sendGrant(image.epoch(), frame.getFrame(request.requestId(), clock.getTimeMicros()));
+  }
+
+  private void discardOutdatedFrames(RegistryPosition position) {
+    boolean isSamePosition = framePosition.equals(position);
+    long nowMicros = clock.getTimeMicros();
+    if (isSamePosition && Math.abs(nowMicros - watermarkTimeMicros) < WATERMARK_INTERVAL_MICROS) {
+      return;
+    }
+    List<Watermark> current = listWatermarks.get();
+    if (!isSamePosition || !current.equals(watermarks)) {
+      framesByBaseEpoch.clear();
+    }
+    framePosition = position;
+    watermarks = current;
+    watermarkTimeMicros = nowMicros;
   }
 
   private @Nullable String findRejection(NodeMessage.LeaseRequest request, ClusterImage image) {

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.VersionRange;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -149,7 +150,8 @@ public final class RegistryNode implements LogListener {
     transfers =
         new ImageTransfers(
             loop, imageEncoder, () -> connectedNodes.announceEpoch(getImage().epoch()));
-    leaseGranter = new LeaseGranter(state, proposer, history, transfers, clock, witness);
+    leaseGranter =
+        new LeaseGranter(state, proposer, history, transfers, clock, witness, this::listWatermarks);
     voters = new VoterDirectory(loop, network, log, settings);
     catalog =
         createCatalog.apply(
@@ -246,6 +248,10 @@ public final class RegistryNode implements LogListener {
       transactions.onPartApplied(part, result != null);
     }
     proposer.onApplied(entry);
+  }
+
+  private List<Watermark> listWatermarks() {
+    return catalog.listWatermarks();
   }
 
   /** An old entry after the conversion is ignored. Its node stops before it could apply it. */

@@ -173,7 +173,7 @@ class LeaseTest {
   void lostGrantIsNotAssumedToBeInTransitAgain() {
     NodeConnection connection = new NodeConnection(store, 0);
     connection.selectBaseEpoch(5, 0);
-    connection.sendGrant(9, GrantFrame.tryEncode(9, List.of(), null).getFrame(0, 0));
+    connection.sendGrant(9, GrantFrame.tryEncode(9, List.of(), null, List.of()).getFrame(0, 0));
 
     assertThat(connection.selectBaseEpoch(5, 250_000)).isEqualTo(9);
     assertThat(connection.selectBaseEpoch(5, 2_000_000)).isEqualTo(5);
@@ -182,11 +182,11 @@ class LeaseTest {
 
   @Test
   void sharedFrameCarriesAnyRequestIdAndTime() {
-    GrantFrame frame = GrantFrame.tryEncode(7, List.of(), "t");
+    GrantFrame frame = GrantFrame.tryEncode(7, List.of(), "t", List.of());
     for (long value : new long[] {0, 1, -1, 255, Long.MIN_VALUE, Long.MAX_VALUE}) {
       byte[] bytes = frame.getFrame(value, ~value);
       assertThat(MessageCodec.decodeFrame(bytes, 0, bytes.length, RegistryMessage.class))
-          .isEqualTo(new RegistryMessage.LeaseGrant(value, 7, ~value, List.of(), "t"));
+          .isEqualTo(new RegistryMessage.LeaseGrant(value, 7, ~value, List.of(), "t", List.of()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
@@ -234,6 +235,11 @@ public final class TestRegistry {
 
       @Override
       public void onSnapshotInstalled() {}
+
+      @Override
+      public List<Watermark> listWatermarks() {
+        return List.of();
+      }
 
       @Override
       public boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded) {

@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
@@ -73,7 +74,7 @@ final class AccessRules {
   private static void checkSourceTable(Principal principal, int tableId, ClusterImage image) {
     SourceGeneration source = image.sources().get(tableId);
     if (source != null) {
-      principal.checkWrite(source.definition().name(), source.number());
+      principal.checkWrite(Names.removeGroupingSuffix(source.definition().name()), source.number());
     } else if (image.views().containsKey(tableId)) {
       principal.checkAdmin();
     } else {

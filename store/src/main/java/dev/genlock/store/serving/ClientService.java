@@ -30,6 +30,7 @@ import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -270,8 +271,7 @@ public final class ClientService {
         subscriptions.releaseRoutes(client, release.keys());
         reply.accept(new ClientReply.Done());
       }
-      case ClientRequest.ResolveSource resolve ->
-          reply.accept(new ClientReply.Source(findSource(image, resolve), image.epoch()));
+      case ClientRequest.ResolveSource resolve -> reply.accept(describeSource(image, resolve));
       case ClientRequest.ResolveView resolve ->
           reply.accept(new ClientReply.View(findView(image, resolve), image.epoch()));
       case ClientRequest.Scan scan -> reply.accept(readPage(scan));
@@ -319,6 +319,19 @@ public final class ClientService {
           ErrorCode.UNAVAILABLE,
           "the request needs epoch " + minimumEpoch + ", but the node is at " + epoch);
     }
+  }
+
+  private static ClientReply.Source describeSource(
+      ClusterImage image, ClientRequest.ResolveSource name) {
+    SourceGeneration source = findSource(image, name);
+    List<SourceGeneration> otherGroupings =
+        source.id() != source.getFirstGroupingId()
+            ? List.of()
+            : source.listGroupingIds().stream()
+                .skip(1)
+                .map(id -> Objects.requireNonNull(image.sources().get(id)))
+                .toList();
+    return new ClientReply.Source(source, otherGroupings, image.epoch());
   }
 
   private static SourceGeneration findSource(ClusterImage image, ClientRequest.ResolveSource name) {

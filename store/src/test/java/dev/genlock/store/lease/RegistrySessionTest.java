@@ -136,7 +136,8 @@ class RegistrySessionTest {
                               leaseRequestCount.get() > 0 ? List.of(failure) : List.of())));
               case NodeMessage.Register _ -> new RegistryMessage.Registered("cluster", 20);
               case NodeMessage.LeaseRequest request when leaseRequestCount.getAndIncrement() == 0 ->
-                  new RegistryMessage.LeaseGrant(request.requestId(), 0, 0, List.of(), null);
+                  new RegistryMessage.LeaseGrant(
+                      request.requestId(), 0, 0, List.of(), null, List.of());
               default -> null;
             };
     CompletableFuture<Object> refusal = new CompletableFuture<>();

@@ -263,7 +263,7 @@ final class ReplicaFixture implements AutoCloseable {
     RegistryMessage reply =
         message instanceof NodeMessage.LeaseRequest request
             ? new RegistryMessage.LeaseGrant(
-                request.requestId(), 1, 0, List.of(createImage()), null)
+                request.requestId(), 1, 0, List.of(createImage()), null, List.of())
             : new RegistryMessage.Registered("cluster", INCARNATION);
     sendAsRegistry(reply, handler);
   }

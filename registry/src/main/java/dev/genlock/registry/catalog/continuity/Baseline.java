@@ -1,14 +1,39 @@
 package dev.genlock.registry.catalog.continuity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The part of a {@link SourceProgress} that belongs to the served data version.
  *
  * @param complete whether the initial load is sealed or not required
  * @param snapshotMicros the date of the replace load, or else of the initial load, or {@code NONE}
  * @param newestEventMicros the newest event time that the shards have reported, or {@code NONE}
+ * @param completeSinceMicros from when to {@code snapshotMicros} an event source has every event,
+ *     if that was stated
+ * @param replaced whether the rows of an event source up to {@code snapshotMicros} are only loaded
+ *     ones
  */
-public record Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
+public record Baseline(
+    boolean complete,
+    long snapshotMicros,
+    long newestEventMicros,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeSinceMicros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replaced) {
+  public Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
+    this(complete, snapshotMicros, newestEventMicros, null, false);
+  }
+
+  Baseline withNewestEvent(long eventMicros) {
+    return new Baseline(complete, snapshotMicros, eventMicros, completeSinceMicros, replaced);
+  }
+
+  Baseline withSnapshot(long dateMicros, @Nullable Long sinceMicros) {
+    return new Baseline(true, dateMicros, newestEventMicros, sinceMicros, replaced);
+  }
+
   public Baseline withComplete(boolean newComplete) {
-    return new Baseline(newComplete, snapshotMicros, newestEventMicros);
+    return new Baseline(
+        newComplete, snapshotMicros, newestEventMicros, completeSinceMicros, replaced);
   }
 }

@@ -5,6 +5,7 @@ import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.SourceGeneration;
@@ -59,7 +60,8 @@ public record Continuity(
     intervals.forEach((name, interval) -> inputs.add(new Input(name, interval, false)));
     if (hasPushInput()) {
       inputs.add(
-          new Input(PUSH_INPUT, progress.pushes().toInterval(source.getMaxLagMicros()), true));
+          new Input(
+              PUSH_INPUT, progress.pushes().toInterval(source.getMaxPushPauseMicros()), true));
     }
     return inputs;
   }
@@ -107,7 +109,7 @@ public record Continuity(
         .orElse(getBaselineMicros());
   }
 
-  private long getReachedMicros(Input input) {
+  long getReachedMicros(Input input) {
     return Math.max(input.interval().untilMicros(), progress.snapshotMicros());
   }
 
@@ -152,7 +154,7 @@ public record Continuity(
                       formatLoad())));
     }
     inputs.stream()
-        .filter(input -> isLate(getReachedMicros(input)))
+        .filter(this::isLate)
         .limit(MAX_DESCRIBED_INPUT_COUNT)
         .forEach(input -> lags.add(describeLag(input, inputs.size() == 1)));
     return lags;
@@ -202,8 +204,8 @@ public record Continuity(
   }
 
   /** Returns when the writes of {@code input} began again. No earlier update is fresher. */
-  private long getGapEndMicros(Input input) {
-    return input.interval().sinceMicros() + (input.isPush() ? source.getMaxLagMicros() : 0);
+  long getGapEndMicros(Input input) {
+    return input.interval().sinceMicros() + (input.isPush() ? source.getMaxPushPauseMicros() : 0);
   }
 
   /** Returns whether the gap is another writer's, and ends once a running session has passed it. */
@@ -271,11 +273,18 @@ public record Continuity(
   }
 
   private String formatLoad() {
-    return "run 'genlock load %s FILES --mode replace --as-of TIME'".formatted(getName());
+    return "run 'genlock load %s FILES --mode replace --as-of TIME%s'"
+        .formatted(getName(), source.definition().isEventSource() ? " --complete-since TIME" : "");
   }
 
   private static Refusal createRefusal(RefusalReason reason, String message) {
     return new Refusal(ErrorCode.GENERATION_NOT_MAINTAINED, message, reason);
+  }
+
+  private boolean isLate(Input input) {
+    long reachedMicros = getReachedMicros(input);
+    return isLate(reachedMicros)
+        && (!input.isPush() || reachedMicros < nowMicros - source.getMaxPushPauseMicros());
   }
 
   private boolean isLate(long reachedMicros) {
@@ -287,7 +296,9 @@ public record Continuity(
     return Durations.format(source.definition().maxLag());
   }
 
-  private GenerationName getName() {
-    return new GenerationName(source.definition().name(), source.number());
+  /** Returns the name that commands accept. */
+  GenerationName getName() {
+    return new GenerationName(
+        Names.removeGroupingSuffix(source.definition().name()), source.number());
   }
 }

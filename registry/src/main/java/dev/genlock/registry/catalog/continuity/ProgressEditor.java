@@ -4,11 +4,13 @@ import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.SealLoad;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -66,11 +68,7 @@ public final class ProgressEditor {
   }
 
   public void observeEventTime(long eventMicros) {
-    baseline =
-        new Baseline(
-            baseline.complete(),
-            baseline.snapshotMicros(),
-            Math.max(baseline.newestEventMicros(), eventMicros));
+    baseline = baseline.withNewestEvent(Math.max(baseline.newestEventMicros(), eventMicros));
     dateAbandonedRows();
   }
 
@@ -128,12 +126,12 @@ public final class ProgressEditor {
     InputInterval interval = inputs.remove(name);
     long resumeDelayMicros = 0;
     if (interval == null && name.equals(SourceDefinition.PUSH_INPUT)) {
-      interval = pushes.toInterval(source.getMaxLagMicros());
+      interval = pushes.toInterval(source.getMaxPushPauseMicros());
       pushes = pushes.withAdded(false);
       // A gap of pushes lasts until the next push, although that states the max_lag before it.
       if (interval.sinceMicros()
           > Math.max(toProgress().getBaselineMicros(), declaredCompleteUntilMicros)) {
-        resumeDelayMicros = source.getMaxLagMicros();
+        resumeDelayMicros = source.getMaxPushPauseMicros();
       }
     }
     boolean startsAtFirstWrite = baseline.complete() && baseline.snapshotMicros() == NONE;
@@ -167,7 +165,7 @@ public final class ProgressEditor {
   public void addPushes(List<Interval> periods) {
     periods.forEach(period -> recordWriteTime(period.startMicros()));
     long coveredMicros = Math.max(pushes.getLastMicros(), baseline.snapshotMicros());
-    pushes = pushes.withPeriods(periods, source.getMaxLagMicros());
+    pushes = pushes.withPeriods(periods, source.getMaxPushPauseMicros());
     if (inputs.isEmpty() && pushes.getLastMicros() > coveredMicros) {
       pushes = pushes.withAdded(true);
     }
@@ -178,7 +176,7 @@ public final class ProgressEditor {
    * current one follows a gap, which that session may not fill.
    */
   private void addMergeLoad(long dateMicros, boolean isCurrent) {
-    long maxLagMicros = source.getMaxLagMicros();
+    long maxLagMicros = source.getMaxPushPauseMicros();
     pushes = pushes.withPeriods(List.of(new Interval(dateMicros, dateMicros)), maxLagMicros);
     if (inputs.isEmpty()
         && isCurrent
@@ -197,9 +195,12 @@ public final class ProgressEditor {
     long emptyDateMicros = firstWriteMicros == NONE ? nowMicros : NONE;
     long dateMicros =
         date == null ? emptyDateMicros : Math.min(Timestamps.toMicros(date), nowMicros);
-    boolean isCurrent = dateMicros != NONE && nowMicros - dateMicros <= source.getMaxLagMicros();
-    if (load.full() || !baseline.complete()) {
-      setSnapshot(Math.max(baseline.snapshotMicros(), dateMicros));
+    boolean isCurrent =
+        dateMicros != NONE && nowMicros - dateMicros <= source.getMaxPushPauseMicros();
+    if (load.completeSince() != null) {
+      addCompleteInterval(Watermark.toCompleteSinceMicros(load.completeSince()), dateMicros);
+    } else if (load.full() || !baseline.complete()) {
+      setSnapshot(Math.max(baseline.snapshotMicros(), dateMicros), null);
     } else if (dateMicros > (load.asOf() == null ? pushes.getLastMicros() : NONE)) {
       if (load.asOf() != null || firstWriteMicros == NONE) {
         recordWriteTime(dateMicros);
@@ -212,11 +213,43 @@ public final class ProgressEditor {
     return isCurrent;
   }
 
-  /** Records that the replace load as of {@code asOfMicros} is served. */
-  public void replaceSnapshot(long asOfMicros) {
+  /**
+   * Records that an event source has every event from {@code sinceMicros} to {@code untilMicros}.
+   * Of two periods that do not touch, only the later one counts.
+   */
+  public void addCompleteInterval(long sinceMicros, long untilMicros) {
+    Continuity before = new Continuity(source, toProgress(), List.of(), nowMicros);
+    long knownMicros = new EventCoverage(before).getStatedSinceMicros();
+    if (untilMicros >= baseline.snapshotMicros()) {
+      boolean extendsKnown = knownMicros < sinceMicros && sinceMicros <= before.getReachedMicros();
+      setSnapshot(untilMicros, extendsKnown ? knownMicros : sinceMicros);
+      return;
+    }
+    long statedMicros =
+        Objects.requireNonNullElse(baseline.completeSinceMicros(), baseline.snapshotMicros());
+    if (untilMicros >= statedMicros) {
+      setSnapshot(baseline.snapshotMicros(), Math.min(sinceMicros, statedMicros));
+    }
+  }
+
+  /**
+   * Records that the replace load as of {@code asOfMicros} is served.
+   *
+   * @param completeSince from when it holds every event of an event source, or null
+   */
+  public void replaceSnapshot(long asOfMicros, @Nullable Instant completeSince) {
     restoreBaseline(
-        new Baseline(true, asOfMicros, Math.min(baseline.newestEventMicros(), asOfMicros)));
-    setSnapshot(asOfMicros);
+        new Baseline(
+            true,
+            asOfMicros,
+            Math.min(baseline.newestEventMicros(), asOfMicros),
+            null,
+            source.definition().isEventSource()));
+    setSnapshot(
+        asOfMicros,
+        completeSince == null
+            ? null
+            : Long.valueOf(Watermark.toCompleteSinceMicros(completeSince)));
   }
 
   /** Records that another data version is served. A declaration concerned the former one. */
@@ -225,8 +258,8 @@ public final class ProgressEditor {
     declaredCompleteUntilMicros = NONE;
   }
 
-  private void setSnapshot(long dateMicros) {
-    baseline = new Baseline(true, dateMicros, baseline.newestEventMicros());
+  private void setSnapshot(long dateMicros, @Nullable Long completeSinceMicros) {
+    baseline = baseline.withSnapshot(dateMicros, completeSinceMicros);
     recordWriteTime(nowMicros);
   }
 

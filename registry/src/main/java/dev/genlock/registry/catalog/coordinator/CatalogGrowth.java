@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.coordinator;
 import static dev.genlock.core.heap.RetainedSize.measureBytes;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Keyspace;
@@ -89,7 +90,7 @@ final class CatalogGrowth {
           Objects.requireNonNull(image.keyspaces().get(source.keyspaceId())).countTargetShards();
       switch (request) {
         case AdminRequest.BeginReplace load
-            when load.source().equals(source.definition().name())
+            when load.source().equals(Names.removeGroupingSuffix(source.definition().name()))
                 && source.findStagedVersion() == null ->
             archiveCount =
                 Math.min(archiveCount + 1, DataVersionManager.MAX_ARCHIVED_VERSION_COUNT);

@@ -18,6 +18,7 @@ import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,8 +89,7 @@ final class DataChangeTracker {
         .put(report.shardId(), report);
     DataSwitcher.Reports reports = step.proposing ? null : sumReports(step);
     if (reports != null) {
-      List<Integer> sourceIds =
-          leader.stateMachine.getState().sources().getUnretiredIds(step.sourceName);
+      List<Integer> sourceIds = leader.createEditor().listGroupingIds(step.sourceName);
       propose(
           step,
           Operation.fromEdit(
@@ -149,15 +149,17 @@ final class DataChangeTracker {
     ClusterImage image = leader.host.getImage();
     List<DataChange.Part> parts = step.change.parts();
     List<DataVersion> staged = listStagedVersions(step.change);
-    int keyspaceId =
-        Objects.requireNonNull(image.sources().get(parts.getFirst().sourceId())).keyspaceId();
-    Keyspace keyspace = Objects.requireNonNull(image.keyspaces().get(keyspaceId));
-    if (!DataSwitcher.canAdvance(staged.getFirst().state(), keyspace)) {
-      return null;
-    }
-    List<Integer> shardIds = keyspace.shardIds().stream().distinct().toList();
+    List<Integer> allShardIds = new ArrayList<>();
     SortedMap<Integer, DataSwitcher.Totals> totals = new TreeMap<>();
     for (int i = 0; i < parts.size(); i++) {
+      int keyspaceId =
+          Objects.requireNonNull(image.sources().get(parts.get(i).sourceId())).keyspaceId();
+      Keyspace keyspace = Objects.requireNonNull(image.keyspaces().get(keyspaceId));
+      if (!DataSwitcher.canAdvance(staged.getFirst().state(), keyspace)) {
+        return null;
+      }
+      List<Integer> shardIds = keyspace.shardIds().stream().distinct().toList();
+      allShardIds.addAll(shardIds);
       Map<Integer, NodeMessage.DataVersionReady> reportsByShard =
           step.reportsByTableAndShard.getOrDefault(staged.get(i).tableId(), Map.of());
       if (!reportsByShard.keySet().containsAll(shardIds)) {
@@ -173,7 +175,7 @@ final class DataChangeTracker {
               reports.stream().mapToLong(NodeMessage.DataVersionReady::deletedRowCount).sum(),
               reports.stream().mapToLong(NodeMessage.DataVersionReady::keptRowCount).sum()));
     }
-    return new DataSwitcher.Reports(step.sourceName, step.stateEpoch, shardIds, totals);
+    return new DataSwitcher.Reports(step.sourceName, step.stateEpoch, allShardIds, totals);
   }
 
   private void checkTimeouts() {

@@ -58,7 +58,7 @@ final class GenerationHandlers {
     return ComparisonWait.run(
         context,
         editor -> {
-          List<Integer> ids = editor.sources.getUnretiredIds(request.source());
+          List<Integer> ids = editor.listGroupingIds(request.source());
           Set<Integer> retiredIds = new TreeSet<>(ids);
           retiredIds.removeIf(id -> editor.getSource(id).number() != request.generation());
           return planRetirement(editor, ShardSurvey.Scope.ofSources(ids), retiredIds);

@@ -128,7 +128,7 @@ final class MemoryAdmission {
     CatalogEditor editor = leader.createEditor();
     SourceGeneration source = editor.getSource(request.source(), request.generation());
     Map<Integer, Long> keyCounts = new TreeMap<>();
-    for (int fedId : SourceManager.getFedIds(source)) {
+    for (int fedId : editor.listFedIds(source)) {
       keyCounts.put(fedId, Math.max(newKeyCount, request.rowCount() - report.getRowCount(fedId)));
     }
     MemoryEstimator memory = new MemoryEstimator(editor, report).addKeys(keyCounts);
@@ -161,7 +161,8 @@ final class MemoryAdmission {
   CompletableFuture<?> reserveReplace(AdminRequest.BeginReplace request, MemoryReport report) {
     CatalogEditor editor = leader.createEditor();
     Map<Integer, Long> keyCounts = new TreeMap<>();
-    SourceManager.getFedIds(editor.getSource(request.source(), request.generation()))
+    editor
+        .listFedIds(editor.getSource(request.source(), request.generation()))
         .forEach(fedId -> keyCounts.put(fedId, request.rowCount()));
     return ledger.reserveForLoad(
         new LoadId(new GenerationName(request.source(), request.generation()), true),
@@ -178,7 +179,7 @@ final class MemoryAdmission {
       long byteCount,
       boolean staged) {
     CatalogEditor editor = leader.createEditor();
-    List<Integer> fedIds = SourceManager.getFedIds(source);
+    List<Integer> fedIds = editor.listFedIds(source);
     Map<String, ViewDefinition> views = new TreeMap<>();
     for (ViewGeneration view : editor.image.views.getAll().values()) {
       if (view.state().isMaintained() && fedIds.contains(view.sourceId())) {
@@ -199,8 +200,7 @@ final class MemoryAdmission {
                       ? (double) byteCount / Math.max(1, rowCount)
                       : measured.getOrDefault(source.fingerprint(), 0.0);
               // A projection's rows are no larger.
-              for (int fedId :
-                  editor.progress.keySet().stream().filter(fedIds::contains).toList()) {
+              for (int fedId : fedIds) {
                 if (sourceRowBytes > 0) {
                   rowBytes.put(editor.getSource(fedId).fingerprint(), sourceRowBytes);
                 }

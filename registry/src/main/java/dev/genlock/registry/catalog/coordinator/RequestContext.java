@@ -96,7 +96,6 @@ final class RequestContext {
 
   /** Yields the store nodes' reports on the unretired generations of the source {@code name}. */
   CompletableFuture<Evidence> surveySource(String name) {
-    return services.monitor.surveySources(
-        leader.stateMachine.getState().sources().getUnretiredIds(name));
+    return services.monitor.surveySources(leader.createEditor().listGroupingIds(name));
   }
 }

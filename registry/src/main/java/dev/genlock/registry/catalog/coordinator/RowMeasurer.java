@@ -123,7 +123,8 @@ final class RowMeasurer {
    * view adds to a record. A shared column counts for the first view only. Without rows, only the
    * views that add nothing have a size.
    *
-   * @param views by fingerprint; each reads {@code source} or a projection of it
+   * @param views by fingerprint; one that reads neither {@code source} nor a projection of it is
+   *     not evaluated
    * @param storedViews those whose columns are stored already
    * @param evaluateViews false to omit the sizes that an expression could make depend on the values
    *     in {@code rows}
@@ -153,7 +154,9 @@ final class RowMeasurer {
                 columns.removeIf(column -> !countedColumnIds.add(column.getId()));
                 if (columns.isEmpty()) {
                   rowBytes.put(fingerprint, 0.0);
-                } else if (evaluateViews && !rows.isEmpty()) {
+                } else if (evaluateViews
+                    && !rows.isEmpty()
+                    && view.source().isExactProjectionOf(source.definition())) {
                   rowBytes.put(
                       fingerprint,
                       measureColumns(

@@ -9,10 +9,12 @@ import dev.genlock.protocol.control.RegistryMessage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,7 @@ final class WriterFence {
                 return CompletableFuture.completedFuture(reply);
               }
               awaitPrimaries(
-                  source.keyspaceId(),
+                  listKeyspaceIds(source),
                   source.writerTokens().values().stream().reduce(0L, Math::max),
                   leader.host.getLoop().getNanoTime() + LeaseTimes.FENCE_NANOS,
                   () -> fenced.complete(reply));
@@ -72,15 +74,22 @@ final class WriterFence {
             });
   }
 
+  private Set<Integer> listKeyspaceIds(SourceGeneration source) {
+    return source.listGroupingIds().stream()
+        .map(id -> Objects.requireNonNull(leader.host.getImage().sources().get(id)).keyspaceId())
+        .collect(Collectors.toSet());
+  }
+
   private @Nullable SourceGeneration findSource(GenerationName name) {
     Integer id = leader.stateMachine.getState().sources().unretiredIds().get(name);
     return id == null ? null : leader.host.getImage().sources().get(id);
   }
 
-  private void awaitPrimaries(int keyspaceId, long epoch, long deadlineNanos, Runnable onFenced) {
+  private void awaitPrimaries(
+      Set<Integer> keyspaceIds, long epoch, long deadlineNanos, Runnable onFenced) {
     Set<String> primaryIds = new TreeSet<>();
     for (Roster roster : leader.host.getImage().rosters().values()) {
-      if (roster.keyspaceId() == keyspaceId
+      if (keyspaceIds.contains(roster.keyspaceId())
           && epochsByShardId.getOrDefault(roster.shardId(), 0L) < epoch) {
         primaryIds.add(roster.primary());
       }
@@ -101,7 +110,7 @@ final class WriterFence {
         .host
         .getLoop()
         .schedule(
-            POLL_INTERVAL_NANOS, () -> awaitPrimaries(keyspaceId, epoch, deadlineNanos, onFenced));
+            POLL_INTERVAL_NANOS, () -> awaitPrimaries(keyspaceIds, epoch, deadlineNanos, onFenced));
   }
 
   private void recordStatus(String nodeId, @Nullable NodeStatus status) {

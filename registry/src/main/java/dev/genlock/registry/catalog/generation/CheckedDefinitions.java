@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.aggregate.ViewAggregator;
 import dev.genlock.core.definition.DefinitionDocument;
 import dev.genlock.core.definition.DefinitionLookup;
 import dev.genlock.core.definition.DefinitionParser;
@@ -80,7 +81,7 @@ public record CheckedDefinitions(
   private static ViewResult checkView(
       CatalogEditor editor, ViewDefinition declared, Map<String, String> locations) {
     try {
-      ViewDefinition checked = ViewChecker.check(declared);
+      ViewDefinition checked = ViewAggregator.check(declared);
 
       return new ViewResult(checked, Optional.empty());
     } catch (GenlockException e) {

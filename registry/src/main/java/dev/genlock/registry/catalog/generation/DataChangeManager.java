@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.generation;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
@@ -13,6 +14,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
+import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -103,6 +105,7 @@ public final class DataChangeManager {
           "the rows are dated up to %s, which is after as_of %s"
               .formatted(request.newestEventTime(), asOf));
     }
+    SourceManager.checkCompleteSince(source, "complete_since", request.completeSince(), asOf);
     double maxDeleteFraction =
         Objects.requireNonNullElse(request.maxDeleteFraction(), DEFAULT_MAX_DELETE_FRACTION);
     if (!(maxDeleteFraction >= 0 && maxDeleteFraction <= 1)) {
@@ -111,15 +114,14 @@ public final class DataChangeManager {
     long asOfMicros = computeAsOfMicros(editor, source, asOf, request.newestEventTime());
     RetentionRules.clearUnusedFloors(editor, request.source(), asOfMicros, evidence);
     String missingWrites =
-        DataVersionManager.describeMissingWrites(
-            editor, SourceManager.getFedIds(source), asOfMicros);
+        DataVersionManager.describeMissingWrites(editor, editor.listFedIds(source), asOfMicros);
     if (missingWrites != null) {
       throw new GenlockException(ErrorCode.CONFLICT, missingWrites);
     }
     int number = editor.getDataHistory(request.source()).lastNumber() + 1;
     Map<Integer, Long> rowCounts = new HashMap<>();
     List<DataChange.Part> parts = new ArrayList<>();
-    for (int fedId : SourceManager.getFedIds(source)) {
+    for (int fedId : editor.listFedIds(source)) {
       rowCounts.put(fedId, request.rowCount());
       parts.add(stageVersion(editor, fedId, number, asOfMicros, DataVersion.State.LOADING));
     }
@@ -142,7 +144,8 @@ public final class DataChangeManager {
                 .map(DataChangeManager::abbreviateName)
                 .toList(),
             request.files().size(),
-            null));
+            null,
+            request.completeSince()));
   }
 
   /**
@@ -157,7 +160,7 @@ public final class DataChangeManager {
       @Nullable Instant newestEventTime) {
     long micros = Timestamps.toMicros(asOf);
     boolean hasStreamRows =
-        SourceManager.getFedIds(source).stream()
+        editor.listFedIds(source).stream()
             .anyMatch(
                 id ->
                     !editor
@@ -270,10 +273,10 @@ public final class DataChangeManager {
         .filter(view -> view.sourceId() == sourceId && view.state().isMaintained())
         .mapToLong(
             view -> {
-              Duration maxStaleness = editor.getViewDefinition(view.id()).maxStaleness();
-              return maxStaleness == null
+              Duration lookback = Lookbacks.compute(view.definition());
+              return lookback == null
                   ? Long.MIN_VALUE
-                  : editor.nowMicros - TimeUnit.MICROSECONDS.convert(maxStaleness);
+                  : editor.nowMicros - TimeUnit.MICROSECONDS.convert(lookback);
             })
         .min()
         .orElse(Long.MIN_VALUE);
@@ -330,7 +333,7 @@ public final class DataChangeManager {
   /** Forgets a generation that is about to be retired. A SWITCHING change goes on without it. */
   static void removeGeneration(CatalogEditor editor, SourceGeneration source) {
     String name = source.definition().name();
-    if (!editor.dataHistories.containsKey(name)) {
+    if (!editor.dataHistories.containsKey(Names.removeGroupingSuffix(name))) {
       return;
     }
     String reason = editor.getSourceName(source.id()) + " was retired";

@@ -57,18 +57,27 @@ public final class DataSwitcher {
       return;
     }
     DataVersion staged = change.listStagedVersions(editor.image.sources.getAll()).getFirst();
-    int keyspaceId = editor.getSource(change.parts().getFirst().sourceId()).keyspaceId();
-    Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId));
-    if (staged.stateEpoch() != reports.stateEpoch()
-        || !canAdvance(staged.state(), keyspace)
-        || !new HashSet<>(reports.shardIds()).containsAll(keyspace.shardIds())) {
-      return;
+    for (DataChange.Part part : change.parts()) {
+      int keyspaceId = editor.getSource(part.sourceId()).keyspaceId();
+      Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId));
+      if (staged.stateEpoch() != reports.stateEpoch()
+          || !canAdvance(staged.state(), keyspace)
+          || !new HashSet<>(reports.shardIds()).containsAll(keyspace.shardIds())) {
+        return;
+      }
     }
     SourceManager.requireObserved(editor, evidence, reports.source());
     if (staged.state() == DataVersion.State.MERGING) {
       sealChange(editor, change, reports, evidence);
     } else {
       finishChange(editor, change, reports.source());
+      // A watermark depends on the newest event, which all shards have reported since they
+      // switched.
+      SourceManager.recordObservations(
+          editor,
+          evidence.sources().stream()
+              .filter(report -> editor.getSourceDefinition(report.sourceId()).isEventSource())
+              .toList());
     }
   }
 
@@ -191,7 +200,7 @@ public final class DataSwitcher {
   }
 
   /** Makes the baseline of {@code source} that of its staged version. */
-  private static void updateBaseline(
+  static void updateBaseline(
       CatalogEditor editor, SourceGeneration source, DataChange.@Nullable Load load) {
     DataVersion staged = Objects.requireNonNull(source.findStagedVersion());
     editor.editProgress(
@@ -202,7 +211,8 @@ public final class DataSwitcher {
                 DataVersionManager.getArchive(editor, source, staged).baseline());
             return;
           }
-          progress.replaceSnapshot(Math.min(staged.asOfMicros(), editor.nowMicros));
+          progress.replaceSnapshot(
+              Math.min(staged.asOfMicros(), editor.nowMicros), load.completeSince());
           if (load.newestEventTime() != null) {
             progress.observeEventTime(Timestamps.toMicros(load.newestEventTime()));
           }

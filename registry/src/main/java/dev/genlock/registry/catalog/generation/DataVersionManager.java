@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
@@ -35,7 +36,7 @@ public final class DataVersionManager {
   public static DataVersionsReply listVersions(
       CatalogEditor editor, AdminRequest.GetDataVersions request) {
     GenerationName name = editor.sources.get(request.source(), request.generation()).name();
-    SourceGeneration source = editor.getSource(name.name(), name.number());
+    SourceGeneration source = editor.getSource(editor.sources.getUnretired(name).id());
     return new DataVersionsReply(
         editor.getEpoch(),
         name.toString(),
@@ -143,7 +144,7 @@ public final class DataVersionManager {
     }
 
     String name = source.definition().name();
-    if (number != 0 || editor.dataHistories.containsKey(name)) {
+    if (number != 0 || editor.dataHistories.containsKey(Names.removeGroupingSuffix(name))) {
       editor.editDataHistory(
           name,
           history ->
@@ -164,7 +165,7 @@ public final class DataVersionManager {
       editor.editProgress(
           sourceId,
           progress -> {
-            progress.replaceSnapshot(served.asOfMicros());
+            progress.replaceSnapshot(served.asOfMicros(), null);
             if (!baseline.complete() && served.number() == 0) {
               progress.markIncomplete();
             }
@@ -219,7 +220,7 @@ public final class DataVersionManager {
     if (editor.getDataHistory(sourceName).pending() != null) {
       return;
     }
-    for (int sourceId : editor.sources.getUnretiredIds(sourceName)) {
+    for (int sourceId : editor.listGroupingIds(sourceName)) {
       SourceGeneration source = editor.getSource(sourceId);
       List<DataVersion> archived = listArchivedVersions(source);
       int remainingCount = archived.size();

@@ -47,7 +47,7 @@ public final class DefinitionManager {
   private static final int MAX_PLANNED_CHANGE_COUNT = 250_000;
 
   private static final Set<String> GATE_SETTINGS =
-      Set.of("initial_load", "max_lag", "retention", "inputs");
+      Set.of("initial_load", "max_lag", "retention", "inputs", "max_idle");
 
   private final CatalogEditor editor;
   private final IntFunction<List<Integer>> createShards;
@@ -74,7 +74,13 @@ public final class DefinitionManager {
     definitions.entities().forEach(e -> editor.entities = editor.entities.plus(e.name(), e));
     indexDeployments(definitions);
     List<DefinitionsReply.Source> sources = new ArrayList<>();
-    definitions.sources().forEach(source -> sources.add(applySource(definitions, source)));
+    for (SourceDefinition source : definitions.sources()) {
+      // The groupings of a new generation get one number, and consecutive table ids.
+      int nextNumber = RestoreManager.getNextSourceNumber(editor, source.name());
+      source
+          .listGroupings()
+          .forEach(grouping -> sources.add(applySource(definitions, grouping, nextNumber)));
+    }
     List<DefinitionsReply.View> views = new ArrayList<>();
     long changeCount = 0;
     for (CheckedDefinitions.View view : definitions.views()) {
@@ -99,7 +105,7 @@ public final class DefinitionManager {
   }
 
   private DefinitionsReply.Source applySource(
-      CheckedDefinitions definitions, SourceDefinition definition) {
+      CheckedDefinitions definitions, SourceDefinition definition, int nextNumber) {
     String name = definition.name();
     String fingerprint = Fingerprints.compute(definition);
     Integer existingId = editor.sources.unretiredIdsByFingerprint().get(fingerprint);
@@ -129,7 +135,7 @@ public final class DefinitionManager {
       source =
           new SourceGeneration(
               editor.allocateTableId(),
-              RestoreManager.getNextSourceNumber(editor, name),
+              nextNumber,
               fingerprint,
               definition,
               getOrCreateKeyspace(definition.entities()),

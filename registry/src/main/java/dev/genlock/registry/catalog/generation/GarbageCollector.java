@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.GarbageReply;
@@ -95,10 +96,13 @@ public final class GarbageCollector {
     }
     Map<Integer, List<String>> pins = new LinkedHashMap<>();
     for (int sourceId : editor.sources.unretiredIds().values()) {
-      List<String> reasons = new ArrayList<>(listCurrentPin(editor.sources, sourceId));
-      reasons.addAll(readersBySourceId.getOrDefault(sourceId, List.of()));
-      reasons.addAll(GenerationManager.describeOpenWriters(editor, sourceId));
-      if (isRecentlyWritten(editor, sourceId)) {
+      // The groupings of an event source are retired together.
+      List<Integer> groupingIds = editor.getSource(sourceId).listGroupingIds();
+      List<String> reasons =
+          new ArrayList<>(listCurrentPin(editor.sources, groupingIds.getFirst()));
+      groupingIds.forEach(id -> reasons.addAll(readersBySourceId.getOrDefault(id, List.of())));
+      reasons.addAll(GenerationManager.describeOpenWriters(editor, groupingIds.getFirst()));
+      if (isRecentlyWritten(editor, groupingIds.getFirst())) {
         reasons.add("it was written within the rollback window");
       }
       pins.put(sourceId, reasons);
@@ -129,7 +133,7 @@ public final class GarbageCollector {
   }
 
   private static String getName(CatalogEditor editor, int sourceId) {
-    return editor.sources.get(sourceId).name().name();
+    return Names.removeGroupingSuffix(editor.sources.get(sourceId).name().name());
   }
 
   private static List<String> listCurrentPin(GenerationIndex index, int id) {

@@ -125,11 +125,14 @@ public final class GenerationManager {
   public static void retireSource(
       CatalogEditor editor, AdminRequest.RetireSource request, Evidence evidence) {
     GenerationName name = new GenerationName(request.source(), request.generation());
+    CatalogEditor.checkWholeSource(name.name());
     int sourceId = editor.sources.get(name.name(), name.number()).id();
     if (editor.image.sources.find(sourceId) == null) {
       return;
     }
-    List<Integer> viewIds = listViewIds(editor, sourceId);
+    List<Integer> groupingIds = editor.getSource(sourceId).listGroupingIds();
+    List<Integer> viewIds =
+        groupingIds.stream().flatMap(id -> listViewIds(editor, id).stream()).toList();
     List<String> users = new ArrayList<>();
     viewIds.forEach(id -> users.add("view " + editor.getViewName(id) + " reads it"));
     users.addAll(describeOpenWriters(editor, sourceId));
@@ -138,7 +141,7 @@ public final class GenerationManager {
     }
     // Older generations must learn of the rows that they lack before those rows are dropped.
     SourceManager.requireObserved(editor, evidence, name.name());
-    Retirement retirement = new Retirement(editor, Set.of(sourceId));
+    Retirement retirement = new Retirement(editor, Set.copyOf(groupingIds));
     if (!request.force()) {
       Messages.throwIfRefused(
           retirement.compareKeys(evidence).values().stream()
@@ -147,7 +150,7 @@ public final class GenerationManager {
               .toList());
     }
     retirement.recordLosses(evidence);
-    removeSourceWithViews(editor, sourceId);
+    groupingIds.forEach(id -> removeSourceWithViews(editor, id));
     recordChange(editor, "retire source", name.toString(), request.force());
     if (!viewIds.isEmpty()) {
       List<String> viewNames = viewIds.stream().map(editor::getViewName).toList();

@@ -1,8 +1,10 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.aggregate.ViewAggregator;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.Refusal;
@@ -70,7 +72,7 @@ final class RetentionRules {
         || !sourceIds.stream().allMatch(id -> isUnwritten(editor, id, evidence))) {
       return;
     }
-    for (int sourceId : sourceIds) {
+    for (int sourceId : editor.listGroupingIds(sourceName)) {
       SourceGeneration source = editor.getSource(sourceId);
       Long floorMicros = source.expiredBeforeMicros();
       if (floorMicros != null && floorMicros > asOfMicros) {
@@ -92,6 +94,10 @@ final class RetentionRules {
       if (retention == null) {
         continue;
       }
+      if (view.definition().isAggregate()) {
+        checkWindows(editor, view.id(), refusals);
+        continue;
+      }
       Duration maxStaleness = editor.getViewDefinition(view.id()).maxStaleness();
       if (maxStaleness == null || maxStaleness.compareTo(retention) > 0) {
         refusals.add(
@@ -107,5 +113,16 @@ final class RetentionRules {
       }
     }
     Messages.throwIfRefused(refusals);
+  }
+
+  private static void checkWindows(CatalogEditor editor, int viewId, List<Refusal> refusals) {
+    try {
+      ViewAggregator.checkRetention(editor.getViewDefinition(viewId));
+    } catch (GenlockException e) {
+      refusals.add(
+          new Refusal(
+              e.getCode(),
+              "%s; or retire %s".formatted(e.getMessage(), editor.getViewName(viewId))));
+    }
   }
 }

@@ -40,19 +40,29 @@ final class RollbackTargets {
           ErrorCode.CONFLICT, "%s already serves data version %d".formatted(name, number));
     }
     Map<Integer, DataVersion> targets = new LinkedHashMap<>();
-    targets.put(source.id(), getRestorableVersion(editor, source, number));
+    addGroupings(editor, source, number, targets);
     for (int fedId : source.projectionIds()) {
       SourceGeneration fed = editor.getSource(fedId);
       int fedNumber = fed.getServedVersion().number();
       int fedTarget = selectFedNumber(history, source, fed, number);
       if (fedTarget != fedNumber) {
-        targets.put(fedId, getRestorableVersion(editor, fed, fedTarget));
+        addGroupings(editor, fed, fedTarget, targets);
       }
     }
     if (!listAncestry(history, source, number).contains(servedNumber)) {
       checkNoSuccessorStays(editor, source);
     }
     return targets;
+  }
+
+  private static void addGroupings(
+      CatalogEditor editor,
+      SourceGeneration source,
+      int number,
+      Map<Integer, DataVersion> targets) {
+    for (int id : source.listGroupingIds()) {
+      targets.put(id, getRestorableVersion(editor, editor.getSource(id), number));
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -151,17 +152,16 @@ public final class SalvageManager {
     for (ViewGeneration view : editor.image.views.getAll().values()) {
       SourceGeneration source = editor.getSource(view.sourceId());
       Duration retention = source.definition().retention();
-      Duration maxStaleness = view.definition().maxStaleness();
+      Duration lookback = Lookbacks.compute(view.definition());
       Long floorMicros = source.expiredBeforeMicros();
       boolean lostFreshRows =
           floorMicros != null
               && !floorMicros.equals(
                   Objects.requireNonNull(oldSources.get(source.id())).expiredBeforeMicros())
-              && (maxStaleness == null
-                  || Timestamps.toInstant(floorMicros).plus(maxStaleness).isAfter(salvageTime));
+              && (lookback == null
+                  || Timestamps.toInstant(floorMicros).plus(lookback).isAfter(salvageTime));
       if (lostFreshRows
-          || (retention != null
-              && (maxStaleness == null || maxStaleness.compareTo(retention) > 0))) {
+          || (retention != null && (lookback == null || lookback.compareTo(retention) > 0))) {
         GenerationManager.removeView(editor, view.id());
         changes.add("retired view " + editor.getViewName(view.id()));
       }

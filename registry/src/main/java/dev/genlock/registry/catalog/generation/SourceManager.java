@@ -8,6 +8,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
@@ -45,8 +46,17 @@ public final class SourceManager {
                 Objects.requireNonNullElse(report.directWriteMicros(), SourceProgress.NONE));
             pushes.addAll(progress.takeNewPushes(report.activity()));
           });
+      SourceGeneration source = editor.getSource(report.sourceId());
+      // Only the first grouping receives every event.
+      if (source.id() != source.getFirstGroupingId()) {
+        continue;
+      }
+      for (int groupingId : source.listGroupingIds()) {
+        editor.editProgress(
+            groupingId, progress -> progress.observeEventTime(report.newestEventTimeMicros()));
+      }
       if (!pushes.isEmpty()) {
-        for (int fedId : getFedIds(editor.getSource(report.sourceId()))) {
+        for (int fedId : editor.listFedIds(source)) {
           editor.editProgress(fedId, progress -> progress.addPushes(pushes));
         }
       }
@@ -65,9 +75,15 @@ public final class SourceManager {
     }
     checkTime(editor, "as_of", request.asOf());
     checkTime(editor, "newest_event_time", request.newestEventTime());
+    checkCompleteSince(
+        source,
+        "complete_since",
+        request.completeSince(),
+        request.asOf() != null ? request.asOf() : request.newestEventTime());
     requireObserved(editor, evidence, request.source());
+    publishWatermarks(editor, source);
     List<Boolean> results = new ArrayList<>();
-    for (int fedId : getFedIds(source)) {
+    for (int fedId : editor.listFedIds(source)) {
       editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
     }
     editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
@@ -99,16 +115,67 @@ public final class SourceManager {
     List<String> names = new ArrayList<>();
     for (GenerationName name :
         request.sources().stream().map(GenerationName::parse).distinct().toList()) {
-      int sourceId = editor.getSource(name.name(), name.number()).id();
-      editor.editProgress(sourceId, progress -> progress.declareComplete(untilMicros));
+      SourceGeneration source = editor.getSource(name.name(), name.number());
+      Instant since = request.since();
+      checkCompleteSince(source, "since", since, Timestamps.toInstant(untilMicros));
+      for (int groupingId : source.listGroupingIds()) {
+        editor.editProgress(
+            groupingId,
+            progress -> {
+              progress.declareComplete(untilMicros);
+              if (since != null) {
+                progress.addCompleteInterval(Watermark.toCompleteSinceMicros(since), untilMicros);
+              }
+            });
+      }
+      publishWatermarks(editor, source);
       names.add(name.toString());
     }
     editor.recordChange(
         "declare complete",
-        "%s until %s: %s"
+        "%s%s until %s: %s"
             .formatted(
-                Messages.formatList(names), Timestamps.format(untilMicros), request.reason()),
+                Messages.formatList(names),
+                request.since() == null
+                    ? ""
+                    : " since "
+                        + Watermark.formatCompleteSince(
+                            Watermark.toCompleteSinceMicros(request.since())),
+                Timestamps.format(untilMicros),
+                request.reason()),
         names);
+    if (request.since() != null) {
+      GenerationManager.markWaitingViewsReady(editor);
+    }
+  }
+
+  /** Starts an epoch for an event source, so that the caller's next read has its new watermarks. */
+  private static void publishWatermarks(CatalogEditor editor, SourceGeneration source) {
+    if (source.definition().isEventSource()) {
+      editor.image.requireNewEpoch();
+    }
+  }
+
+  /**
+   * Checks the statement that {@code source} has every event from {@code since} to {@code until}.
+   */
+  static void checkCompleteSince(
+      SourceGeneration source, String field, @Nullable Instant since, @Nullable Instant until) {
+    if (since == null) {
+      return;
+    }
+    if (!source.definition().isEventSource()) {
+      throw invalidArgument(
+          "%s applies only to event sources, and %s has no event_id"
+              .formatted(field, source.definition().name()));
+    }
+    if (until == null) {
+      throw invalidArgument(field + " needs as_of, because the load has no rows");
+    }
+    if (since.isAfter(until)) {
+      throw invalidArgument(
+          "%s is %s, which is after the period's end, %s".formatted(field, since, until));
+    }
   }
 
   /** Returns why the gate refuses a view of a source generation that has no staleness bound. */
@@ -145,7 +212,7 @@ public final class SourceManager {
 
   /** Refuses as UNAVAILABLE unless {@code evidence} covers every generation of a source. */
   static void requireObserved(CatalogEditor editor, Evidence evidence, String sourceName) {
-    for (int id : editor.sources.getUnretiredIds(sourceName)) {
+    for (int id : editor.listGroupingIds(sourceName)) {
       if (evidence.sources().stream().noneMatch(report -> report.sourceId() == id)) {
         throw new GenlockException(
             ErrorCode.UNAVAILABLE, evidence.describeMissing(editor.getSourceName(id)));
@@ -176,12 +243,5 @@ public final class SourceManager {
     if (value < 0 || value > MAX_LOAD_SIZE) {
       throw invalidArgument(field + " is " + value + "; expected 0 to " + MAX_LOAD_SIZE);
     }
-  }
-
-  /** Returns the generations that a write to {@code source} changes, itself first. */
-  public static List<Integer> getFedIds(SourceGeneration source) {
-    List<Integer> ids = new ArrayList<>(List.of(source.id()));
-    ids.addAll(source.projectionIds());
-    return ids;
   }
 }

@@ -57,7 +57,7 @@ public final class WriterManager {
     saveSession(editor, source.id(), writer, "open writer");
     Set<String> knownPartitions = new TreeSet<>();
     Map<String, Long> migratedPositions = new TreeMap<>();
-    for (int fedId : SourceManager.getFedIds(source)) {
+    for (int fedId : editor.listFedIds(source)) {
       if (previous != null
           && InputInterval.UNSTARTED.equals(
               editor.getProgress(fedId).inputs().get(previous.input()))) {
@@ -126,7 +126,7 @@ public final class WriterManager {
     WriterState writer = previous.withCheckpoint(request, maxLagMicros, editor.nowMicros);
     editor.putWriter(source.id(), writer);
     editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
-    for (int fedId : SourceManager.getFedIds(source)) {
+    for (int fedId : editor.listFedIds(source)) {
       if (previous.checkpoint() == null) {
         listWriters(editor, fedId, writer.input())
             .forEach(other -> recordIfAbandoned(editor, fedId, other));
@@ -180,8 +180,10 @@ public final class WriterManager {
 
   /** Returns the generations whose writes reach {@code fedId}, which is one of them. */
   private static List<Integer> listFeederIds(CatalogEditor editor, int fedId) {
-    return editor.getGenerations(editor.getSource(fedId)).stream()
-        .filter(source -> SourceManager.getFedIds(source).contains(fedId))
+    return editor
+        .getGenerations(editor.getSource(editor.getSource(fedId).getFirstGroupingId()))
+        .stream()
+        .filter(source -> editor.listFedIds(source).contains(fedId))
         .map(SourceGeneration::id)
         .toList();
   }
@@ -227,7 +229,7 @@ public final class WriterManager {
       }
     }
     boolean isRemoved = false;
-    for (int fedId : SourceManager.getFedIds(source)) {
+    for (int fedId : editor.listFedIds(source)) {
       for (String input : inputs) {
         isRemoved |= removeUndeliveredInput(editor, fedId, input);
       }
@@ -266,8 +268,10 @@ public final class WriterManager {
       return false;
     }
     editor.editProgress(sourceId, progress -> progress.removeInput(input));
-    String name = editor.getSourceName(sourceId);
-    editor.recordChange("close input", input + " of " + name, List.of(name));
+    if (sourceId == continuity.source().getFirstGroupingId()) {
+      String name = editor.getSourceName(sourceId);
+      editor.recordChange("close input", input + " of " + name, List.of(name));
+    }
     return true;
   }
 
@@ -297,7 +301,8 @@ public final class WriterManager {
       CatalogEditor editor, int sourceId, WriterState writer, String action) {
     WriterState previous = editor.findWriter(sourceId, writer.name());
     if (previous != null) {
-      SourceManager.getFedIds(editor.getSource(sourceId))
+      editor
+          .listFedIds(editor.getSource(sourceId))
           .forEach(fedId -> recordIfAbandoned(editor, fedId, previous));
     }
     editor.putWriter(sourceId, writer);
@@ -308,8 +313,13 @@ public final class WriterManager {
 
   private static void publishTokens(CatalogEditor editor, int sourceId) {
     Map<String, Long> tokens = new TreeMap<>();
-    editor.getWriters(sourceId).forEach(writer -> tokens.put(writer.name(), writer.token()));
-    editor.image.sources.put(editor.getSource(sourceId).withWriterTokens(tokens));
+    SourceGeneration source = editor.getSource(sourceId);
+    editor
+        .getWriters(source.getFirstGroupingId())
+        .forEach(writer -> tokens.put(writer.name(), writer.token()));
+    source
+        .listGroupingIds()
+        .forEach(id -> editor.image.sources.put(editor.getSource(id).withWriterTokens(tokens)));
   }
 
   /**

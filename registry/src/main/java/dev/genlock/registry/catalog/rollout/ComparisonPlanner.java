@@ -7,9 +7,9 @@ import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.core.row.Staleness;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.ComparisonEvidence;
 import java.time.Duration;
@@ -93,12 +93,12 @@ public final class ComparisonPlanner {
     return staged != null && staged.state() == DataVersion.State.SWITCHING;
   }
 
-  /** Returns the longest {@code max_staleness} of the views of {@code source}. */
+  /** Returns the longest {@linkplain Lookbacks lookback} of the views of {@code source}. */
   long getMaxStalenessMicros(SourceGeneration source) {
     if (maxStalenessBySourceId.isEmpty()) {
       for (ViewGeneration view : editor.image.views.getAll().values()) {
         maxStalenessBySourceId.merge(
-            view.sourceId(), Staleness.getMaxStalenessMicros(view.definition()), Math::max);
+            view.sourceId(), Lookbacks.computeMicros(view.definition()), Math::max);
       }
     }
     return maxStalenessBySourceId.getOrDefault(source.id(), getRetentionMicros(source));

@@ -10,6 +10,8 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.EventCoverage;
+import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -130,9 +132,11 @@ public final class Gates {
     checkFirstRows(view, target, refusals);
     Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
     List<Refusal> failures =
-        new ArrayList<>(continuity.listRefusals(view.definition().maxStaleness()));
-    failures.addAll(
-        keyGate.listRefusals(target, Staleness.getMaxStalenessMicros(view.definition())));
+        new ArrayList<>(
+            view.definition().isAggregate()
+                ? new EventCoverage(continuity).listRefusals(view.definition())
+                : continuity.listRefusals(view.definition().maxStaleness()));
+    failures.addAll(keyGate.listRefusals(target, Lookbacks.computeMicros(view.definition())));
     for (Refusal refusal : failures) {
       String state =
           refusal.code() == ErrorCode.GENERATION_NOT_MAINTAINED
@@ -172,6 +176,17 @@ public final class Gates {
         || editor.getViewState(replacedId) != GenerationState.READY) {
       return null;
     }
+    ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));
+    ViewGeneration replaced = Objects.requireNonNull(editor.image.views.find(replacedId));
+    if (view.definition().isAggregate() || replaced.definition().isAggregate()) {
+      return minCoverage > 0 && isStale(view) && !isStale(replaced)
+          ? new Refusal(
+              ErrorCode.INSUFFICIENT_COVERAGE,
+              "%s is STALE, unlike %s, which it replaces; min_coverage is %s"
+                  .formatted(
+                      editor.getViewName(viewId), editor.getViewName(replacedId), minCoverage))
+          : null;
+    }
     NodeStatus.View report = viewReports.get(viewId);
     NodeStatus.View replacedReport = viewReports.get(replacedId);
     if (report == null || report.freshRowCount() < 0) {
@@ -180,8 +195,6 @@ public final class Gates {
     if (replacedReport == null || replacedReport.freshRowCount() < 0) {
       return createUnavailable(editor.getViewName(replacedId));
     }
-    ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));
-    ViewGeneration replaced = Objects.requireNonNull(editor.image.views.find(replacedId));
     boolean readsSameRows =
         view.sourceId() == replaced.sourceId()
             && Staleness.getMaxStalenessMicros(view.definition())
@@ -194,6 +207,19 @@ public final class Gates {
                 minCoverage)
             .findViolation(report, replacedReport);
     return violation == null ? null : new Refusal(ErrorCode.INSUFFICIENT_COVERAGE, violation);
+  }
+
+  /**
+   * Returns whether {@code view} is an aggregate, which is fresh for all keys or none, and stale.
+   */
+  private boolean isStale(ViewGeneration view) {
+    long nowMicros = evidence.gatheredMicros();
+    return view.definition().isAggregate()
+        && Staleness.isStale(
+            new EventCoverage(editor.getContinuity(view.sourceId(), nowMicros))
+                .getWatermarkMicros(),
+            Staleness.getMaxStalenessMicros(view.definition()),
+            nowMicros);
   }
 
   private Refusal createUnavailable(String generationName) {

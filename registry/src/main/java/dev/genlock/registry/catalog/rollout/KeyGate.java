@@ -233,7 +233,11 @@ public final class KeyGate {
         ErrorCode.GENERATION_NOT_MAINTAINED,
         ("source %1$s %2$s; %3$srun 'genlock load %1$s FILES --mode replace --as-of TIME' with a current snapshot,"
                 + " or, if nothing is missing, 'genlock source declare-complete %1$s --until %4$s --reason TEXT'")
-            .formatted(getName(target), problem, firstRemedy, Timestamps.format(untilMicros)),
+            .formatted(
+                editor.getWholeSourceName(target.id()),
+                problem,
+                firstRemedy,
+                Timestamps.format(untilMicros)),
         reason);
   }
 

@@ -91,6 +91,7 @@ public final class RoutePlan {
     Set<Integer> ids = new TreeSet<>();
     for (int targetId : getTargetSourceIds()) {
       editor.getGenerations(editor.getSource(targetId)).forEach(source -> ids.add(source.id()));
+      ids.add(editor.getSource(targetId).getFirstGroupingId());
     }
     return List.copyOf(ids);
   }

@@ -5,6 +5,7 @@ import static dev.genlock.registry.catalog.state.CatalogState.createWriterKey;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.FeatureView;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.RequestInput;
 import dev.genlock.core.definition.RequestViewDefinition;
 import dev.genlock.core.definition.SourceDefinition;
@@ -185,9 +186,45 @@ public final class CatalogEditor {
     return Objects.requireNonNull(image.sources.find(id));
   }
 
-  /** Returns the unretired source generation that a request names. */
+  /**
+   * Returns the unretired source generation that a request names; of an event source, the first
+   * grouping.
+   */
   public SourceGeneration getSource(String name, int number) {
+    checkWholeSource(name);
     return getSource(sources.getUnretired(new GenerationName(name, number)).id());
+  }
+
+  /** Refuses the name of one grouping, because commands change all those of an event source. */
+  public static void checkWholeSource(String name) {
+    String sourceName = Names.removeGroupingSuffix(name);
+    if (!sourceName.equals(name)) {
+      throw GenlockException.invalidArgument(
+          "%s names one grouping; expected the event source %s"
+              .formatted(
+                  GenlockException.formatValue(name), GenlockException.formatValue(sourceName)));
+    }
+  }
+
+  /** Returns the generations that a write to {@code source} changes, its own groupings first. */
+  public List<Integer> listFedIds(SourceGeneration source) {
+    List<Integer> ids = new ArrayList<>(source.listGroupingIds());
+    getSource(source.getFirstGroupingId())
+        .projectionIds()
+        .forEach(id -> ids.addAll(getSource(id).listGroupingIds()));
+    return ids;
+  }
+
+  /** Returns the unretired generations of the source {@code name}, with all their groupings. */
+  public List<Integer> listGroupingIds(String name) {
+    return sources.getUnretiredIds(Names.removeGroupingSuffix(name)).stream()
+        .flatMap(id -> getSource(id).listGroupingIds().stream())
+        .toList();
+  }
+
+  /** Like {@link #getSourceName}, but names the event source of a grouping, as commands do. */
+  public String getWholeSourceName(int id) {
+    return getSourceName(getSource(id).getFirstGroupingId());
   }
 
   /** Returns the unretired view generation that a request names. */
@@ -337,7 +374,9 @@ public final class CatalogEditor {
   /** Returns {@code name@N} if the source generation still needs its initial load, else null. */
   public @Nullable String findNeededLoad(int sourceId) {
     SourceProgress sourceProgress = progress.get(sourceId);
-    return sourceProgress == null || sourceProgress.complete() ? null : getSourceName(sourceId);
+    return sourceProgress == null || sourceProgress.complete()
+        ? null
+        : getWholeSourceName(sourceId);
   }
 
   /** Changes the progress of one source generation. */
@@ -364,8 +403,9 @@ public final class CatalogEditor {
   }
 
   public Continuity getContinuity(int sourceId, long atMicros) {
+    SourceGeneration source = getSource(sourceId);
     return new Continuity(
-        getSource(sourceId), getProgress(sourceId), getWriters(sourceId), atMicros);
+        source, getProgress(sourceId), getWriters(source.getFirstGroupingId()), atMicros);
   }
 
   /** Returns the writers of a source generation, ordered by name. */
@@ -385,12 +425,15 @@ public final class CatalogEditor {
     writers = writers.minus(createWriterKey(sourceId, name));
   }
 
+  /** Returns the history of a source, which its groupings share. */
   public DataHistory getDataHistory(String sourceName) {
-    return dataHistories.getOrDefault(sourceName, DataHistory.EMPTY);
+    return dataHistories.getOrDefault(Names.removeGroupingSuffix(sourceName), DataHistory.EMPTY);
   }
 
   public void editDataHistory(String sourceName, UnaryOperator<DataHistory> edit) {
-    dataHistories = dataHistories.plus(sourceName, edit.apply(getDataHistory(sourceName)));
+    dataHistories =
+        dataHistories.plus(
+            Names.removeGroupingSuffix(sourceName), edit.apply(getDataHistory(sourceName)));
   }
 
   public StoredManifest getManifest(String id) {

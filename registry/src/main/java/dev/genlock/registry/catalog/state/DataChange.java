@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.DataChangeReply;
@@ -27,6 +28,7 @@ public record DataChange(int id, String caller, List<Part> parts, @Nullable Load
    * @param asOf null unless the user stated it
    * @param files the first few of {@code fileCount}
    * @param rowCount null until the rows are all saved
+   * @param completeSince from when it holds every event of an event source, or null
    */
   public record Load(
       int sourceId,
@@ -37,7 +39,8 @@ public record DataChange(int id, String caller, List<Part> parts, @Nullable Load
       double maxDeleteFraction,
       List<String> files,
       int fileCount,
-      @Nullable Long rowCount) {
+      @Nullable Long rowCount,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince) {
 
     public Load withRowCount(long newRowCount) {
       return new Load(
@@ -49,7 +52,8 @@ public record DataChange(int id, String caller, List<Part> parts, @Nullable Load
           maxDeleteFraction,
           files,
           fileCount,
-          newRowCount);
+          newRowCount,
+          completeSince);
     }
   }
 

@@ -1,0 +1,262 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
+import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_READY;
+import static dev.genlock.core.error.ErrorCode.INVALID_ARGUMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.Watermark;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.control.NodeMessage;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EventSourceTest extends DataVersionFixture {
+  private static final String DEFINITIONS =
+      """
+      entities:
+        - {name: restaurant, key: restaurant_id, type: int64}
+        - {name: zone, key: zone_id, type: int64}
+      sources:
+        - name: stats
+          timestamp_field: event_time
+          event_id: id
+          groupings: [{entities: [restaurant], retention: 92d}, {entities: [zone], retention: 8d}]
+          max_lag: 1m
+          max_idle: 10m
+          columns: [{name: id, type: int64}]
+      views:
+        - name: busy
+          source: stats
+          group_by: [zone]
+          max_staleness: 2m
+          features: [{name: orders, type: int64, function: count, window: 1h}]
+      """;
+
+  @BeforeEach
+  void applyDefinitions() {
+    applyAndBackfill(DEFINITIONS);
+  }
+
+  @Test
+  void registersEachGroupingUnderOneNumber() {
+    apply(
+        DEFINITIONS.replace(
+            "type: int64}]\nviews", "type: int64}, {name: tip, type: float64}]\nviews"));
+
+    assertThat(listSourceNames())
+        .containsExactly("stats@1", "stats.zone@1", "stats@2", "stats.zone@2");
+    assertThat(getZoneGrouping(2).projectionIds()).containsExactly(getZoneGrouping(1).id());
+    assertThat(findView("busy", 2).keyspaceId()).isNotEqualTo(findSource(2).keyspaceId());
+    assertRefused(INVALID_ARGUMENT, new AdminRequest.RetireSource("stats.zone", 1, true))
+        .contains("names one grouping");
+
+    call(new AdminRequest.RetireSource("stats", 1, true));
+    assertThat(listSourceNames()).containsExactly("stats@2", "stats.zone@2");
+  }
+
+  @Test
+  void collectsTheGroupingsOfAGenerationTogether() {
+    String withoutZone =
+        DEFINITIONS
+            .replace(", {entities: [zone], retention: 8d}", "")
+            .replace("[zone]", "[restaurant]");
+    apply(withoutZone.substring(0, withoutZone.indexOf("views:")));
+    call(new AdminRequest.CollectGarbage());
+    assertThat(listSourceNames()).containsExactly("stats@1", "stats.zone@1", "stats@2");
+
+    applyAndBackfill(withoutZone);
+    call(new AdminRequest.CollectGarbage());
+    assertThat(listSourceNames()).containsExactly("stats@2");
+  }
+
+  @Test
+  void refusesAWindowBeyondTheRetention() {
+    assertRefused(INVALID_ARGUMENT, createApply(DEFINITIONS.replace("window: 1h", "window: 8d")))
+        .contains("feature orders", "beyond the retention 8d");
+    assertRefused(
+            INVALID_ARGUMENT,
+            createApply(DEFINITIONS.replace("8d", "1h").replace("window: 1h", "window: 5m")))
+        .contains("beyond the retention 1h", "retire busy@1");
+  }
+
+  @Test
+  void startsAtTheFirstPushAndRefusesAnUnfilledWindow() {
+    assertThat(getWatermark().completeSinceMicros()).isEqualTo(Long.MAX_VALUE);
+    Instant firstPush = getNow();
+    pushFor(Duration.ofMinutes(55));
+    String manifest = createManifest("busy@1:orders");
+
+    assertCompleteSince(firstPush);
+    assertRefused(GENERATION_NOT_READY, createPromotion("eta", manifest))
+        .contains("feature orders is INCOMPLETE", "declare-complete stats@1 --since");
+    pushFor(Duration.ofMinutes(10));
+    promote("eta", manifest);
+  }
+
+  @Test
+  void stopsTheWatermarkOfIdlePushesAndTreatsALongerPauseAsAGap() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    advanceTime(MINUTE.multipliedBy(2));
+    assertWatermark(since.plus(DAY));
+    Instant lastPush = getNow();
+    pushFor(MINUTE.multipliedBy(5));
+    assertWatermark(getNow());
+    advanceTime(HOUR);
+    assertWatermark(lastPush.plus(MINUTE.multipliedBy(10)));
+    assertCompleteSince(since);
+
+    Instant resumed = getNow();
+    pushFor(MINUTE.multipliedBy(5));
+    assertCompleteSince(resumed);
+    assertRefused(
+            GENERATION_NOT_MAINTAINED, createPromotion("eta", createManifest("busy@1:orders")))
+        .contains("source stats@1 has a gap");
+
+    call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "nothing was ordered"));
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void followsTheSlowestInputUntilTheEventsStop() {
+    Instant start = getNow();
+    long fastToken = openWriter("fast");
+    long slowToken = openWriter("slow");
+    assertThat(getZoneGrouping(1).writerTokens()).containsEntry("slow", slowToken);
+    saveRow(1, start);
+    checkpoint("fast", fastToken, start.minus(DAY), start);
+    assertThat(getWatermark().watermarkMicros()).isZero();
+
+    checkpoint("slow", slowToken, start.minus(HOUR), start.minus(MINUTE));
+    assertWatermark(start.minus(MINUTE));
+    assertCompleteSince(start.minus(HOUR));
+
+    advanceTime(HOUR);
+    checkpoint("fast", fastToken, start.minus(DAY), getNow());
+    checkpoint("slow", slowToken, start.minus(HOUR), getNow());
+    assertWatermark(start.plus(MINUTE.multipliedBy(10)));
+  }
+
+  @Test
+  void joinsOnlyTheLoadsThatTouch() {
+    Instant now = getNow();
+    loadEvents(now.minus(DAY), now);
+    loadEvents(Watermark.BEGINNING, now.minus(DAY.multipliedBy(2)));
+    assertCompleteSince(now.minus(DAY));
+
+    loadEvents(Watermark.BEGINNING, now.minus(DAY));
+    assertThat(getWatermark().completeSinceMicros()).isEqualTo(Long.MIN_VALUE);
+
+    advanceTime(DAY);
+    Instant since = getNow().minus(HOUR);
+    loadEvents(since, getNow());
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void keepsTheFloorOfAShorterRetention() {
+    loadEvents(Watermark.BEGINNING, getNow());
+    Instant floor = getNow().minus(DAY.multipliedBy(8));
+    applyAndBackfill(DEFINITIONS.replace("8d", "40d").replace("window: 1h", "window: 30d"));
+
+    assertThat(getWatermark().completeSinceMicros())
+        .isGreaterThanOrEqualTo(Timestamps.toMicros(floor));
+    assertRefused(GENERATION_NOT_READY, createPromotion("eta", createManifest("busy@2:orders")))
+        .contains("an earlier retention has removed");
+  }
+
+  @Test
+  void replacesAndRollsBackAllGroupingsWithTheirOwnWatermarks() {
+    Instant since = getNow().minus(DAY);
+    long token = openWriter("kafka");
+    checkpoint("kafka", token, since, getNow());
+    Instant loadedSince = getNow().minus(HOUR);
+    int changeId = call(createReplace(1, getNow()).withCompleteSince(loadedSince)).changeId();
+    DataChangeReply change = call(new AdminRequest.SealReplace("stats", 1, changeId, 10));
+
+    assertThat(getZoneGrouping(1).findStagedVersion().tableId()).isEqualTo(changeId + 1);
+    assertThat(findWatermark(changeId + 1).completeSinceMicros())
+        .isEqualTo(Timestamps.toMicros(loadedSince));
+    assertCompleteSince(since);
+    List<NodeMessage.DataVersionReady> reports = createReports(0);
+    sendReports(reports.subList(0, reports.size() - 1));
+    assertThat(findSource(1).findStagedVersion().state()).isEqualTo(DataVersion.State.MERGING);
+
+    finishChange(change);
+    assertCompleteSince(loadedSince);
+    rollBackSource(1, null);
+    assertThat(getZoneGrouping(1).getServedVersion().number()).isZero();
+    assertCompleteSince(since);
+  }
+
+  private void pushFor(Duration duration) {
+    for (long minutes = 0; minutes < duration.toMinutes(); minutes += 5) {
+      push(1);
+      advanceTime(MINUTE.multipliedBy(5));
+    }
+  }
+
+  private void loadEvents(Instant since, Instant asOf) {
+    call(new AdminRequest.SealLoad("stats", 1, 1, 1, asOf, asOf, false, since));
+  }
+
+  private long openWriter(String name) {
+    return call(new AdminRequest.OpenWriter("stats", 1, name, name)).token();
+  }
+
+  private void checkpoint(String writer, long token, Instant since, Instant until) {
+    call(
+        new AdminRequest.CheckpointWriter(
+            "stats",
+            1,
+            writer,
+            token,
+            Map.of("0", 1L),
+            until,
+            List.of(),
+            0,
+            null,
+            null,
+            since,
+            null,
+            null));
+  }
+
+  private List<String> listSourceNames() {
+    return host.getImage().sources().values().stream()
+        .map(source -> source.definition().name() + "@" + source.number())
+        .toList();
+  }
+
+  private SourceGeneration getZoneGrouping(int number) {
+    return host.getImage().sources().get(findSource(number).listGroupingIds().get(1));
+  }
+
+  private Watermark findWatermark(int tableId) {
+    return host.catalog.listWatermarks().stream()
+        .filter(watermark -> watermark.tableId() == tableId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Watermark getWatermark() {
+    return findWatermark(getZoneGrouping(1).getServedVersion().tableId());
+  }
+
+  private void assertCompleteSince(Instant expected) {
+    assertThat(Timestamps.toInstant(getWatermark().completeSinceMicros())).isEqualTo(expected);
+  }
+
+  private void assertWatermark(Instant expected) {
+    assertThat(Timestamps.toInstant(getWatermark().watermarkMicros())).isEqualTo(expected);
+  }
+}
