@@ -19,7 +19,7 @@ At the higher rate the processes waited 78 to 203 s for the host's CPUs. 0.3.0 h
 
 ## Checks
 
-A full `genlock verify` of 36ff72fb on 12 CPUs checked 2,041,074 calls without a failure. Its scenario has gained request views, stream rows, prepared corrections and the gate's overrides since 0.3.0.
+A full `genlock verify` of 36ff72fb on 12 CPUs checked 2,041,074 calls without a failure, and two of db48cbf0 checked 1,929,916 and 1,968,825. Its scenario has gained request views, stream rows, prepared corrections and the gate's overrides since 0.3.0.
 
 Of the regression scripts for clients, the console, files and open bugs, 70 of 74 passed. The others:
 
@@ -27,4 +27,4 @@ Of the regression scripts for clients, the console, files and open bugs, 70 of 7
 |---|---|
 | `restart-replays-replace-loads`, `mass-rollback-stalls-other-reads` | Open; they need data versions as files, and a cheaper mass rollout. |
 | `replace-deletions-not-in-training` | As in 0.3.0, a training set knows a snapshot's deletions only with `--snapshot`, which the script does not pass. |
-| `archive-lacks-proto-file` | Its set-up does not recognize a git worktree. It passes on a release archive. |
+| `archive-lacks-proto-file` | Its set-up needs `./genlock` or a release archive, and was given a build directory. It passes with either. |
