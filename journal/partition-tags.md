@@ -23,7 +23,7 @@ none of them is acknowledged, and rows of `tie_order: timestamp` have no tag and
 The tag shares the offset field: 4 bits of width and the tag's own bits, so 4 bits for one partition and about 10 for 64. Offsets are limited to 2^44.
 A tagged row costs the primary a second lookup of a prefetched record. That was not timed.
 
-## What is left
+## Records that a load hides
 
-Two records that are both dated before a replace load's as-of time go to an archive without meeting a stored row. If no other key of the topic shows the partitioning, a data rollback
-orders them by offset (`hidden-partition-tie-is-missed`). The stop for record keys that are not entity keys stays, because it covers the usual cause of that.
+Two records that are both dated before a replace load's as-of time go to an archive without meeting a stored row, so their writes succeed. They first meet in the merge of a data rollback,
+which then fails if they are tied. The test that expected the second write to fail was replaced by one that expects this. The stop for record keys that are not entity keys stays, because it covers the usual cause of that.

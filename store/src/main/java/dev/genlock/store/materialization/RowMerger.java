@@ -75,9 +75,13 @@ final class RowMerger {
    */
   private boolean refuseConflict(
       ShardState state, Write write, IndexedSource source, RowBlockReader row) {
-    if ((write.kind != Write.Kind.MERGE && write.kind != Write.Kind.PUSH)
-        || StreamOrigin.getPartitionTag(row.getBuffer(), row.getRowOffset())
-            == PartitionTags.NONE) {
+    if (StreamOrigin.getPartitionTag(row.getBuffer(), row.getRowOffset()) == PartitionTags.NONE) {
+      return false;
+    }
+    if (write.kind == Write.Kind.COPY) {
+      checkCopiedRow(state, source, row);
+    }
+    if (write.kind != Write.Kind.MERGE && write.kind != Write.Kind.PUSH) {
       return false;
     }
     GenlockException conflict = findConflict(state, source, source.getId(), row);
@@ -88,6 +92,20 @@ final class RowMerger {
       write.refusal = conflict;
     }
     return conflict != null;
+  }
+
+  /**
+   * Throws if {@code row} ties with a staged record of another partition. An archive takes such
+   * records without comparing them, if the served version hides both.
+   */
+  private void checkCopiedRow(ShardState state, IndexedSource source, RowBlockReader row) {
+    GenlockException conflict = findConflict(state, source, TableIds.toStaged(source.getId()), row);
+    if (conflict != null
+        && new RowSlice().setRow(row).getOrderMicros() == storedRow.getOrderMicros()) {
+      throw GenlockException.invalidArgument(
+          conflict.getMessage()
+              + " This data version cannot be served again; load its files with --mode replace.");
+    }
   }
 
   private @Nullable GenlockException findConflict(

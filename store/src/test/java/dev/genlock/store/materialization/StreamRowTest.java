@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All rows are dated within the first millisecond of second 900, unless a test says otherwise. */
 class StreamRowTest {
@@ -168,12 +167,30 @@ class StreamRowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "hidden-partition-tie-is-missed", withExceptions = AssertionError.class)
-  void recordOfAnotherPartitionIsRefusedWhileALoadHidesBoth() {
+  void rollbackIsRefusedIfALoadHidTiedRecordsOfTwoPartitions() {
     shard.replace(950);
     write(encodeTaggedRecord(SOURCE_ID, 0, 5, 1.0));
+    write(encodeTaggedRecord(SOURCE_ID, 1, 9, 2.0));
 
-    assertRefused(encodeTaggedRecord(SOURCE_ID, 1, 9, 2.0), "in partition 1");
+    shard.beginRollback(0);
+    shard.setStagedState(DataVersion.State.MERGING);
+    shard.runUntilIdle();
+
+    VersionMerge merge = shard.producer.background.getMerges().getFirst();
+    assertThat(merge.isCommitted()).isFalse();
+    assertThat(merge.findFailure())
+        .hasMessageContainingAll("in partition 0 and in partition 1", "--mode replace");
+  }
+
+  @Test
+  void rollbackServesTheLastHiddenRecordOfOnePartition() {
+    shard.replace(950);
+    write(encodeTaggedRecord(SOURCE_ID, 1, 9, 2.0));
+    write(encodeTaggedRecord(SOURCE_ID, 1, 5, 1.0));
+
+    shard.rollBack(0);
+
+    assertThat(shard.read(1)).isEqualTo(2.0);
   }
 
   private byte[] encodeTaggedRecord(int sourceId, int partition, long offset, double x) {
