@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * if the subclass asks for that.
  */
 abstract class CountedSummary extends Summary {
+  /** The size of a value's count in one tile, with the spare capacity of its array. */
+  private static final long PAIR_BYTES = 24;
+
   /** The number of distinct values in the row's tile. */
   private static final int TILE_VALUE_COUNT = 0;
 
@@ -24,6 +27,9 @@ abstract class CountedSummary extends Summary {
   private final Map<Value, ValueCounts> values = new HashMap<>();
   private final @Nullable NavigableSet<ValueCounts> sortedValues;
   private final Value key = new Value();
+
+  /** The size of the values and their counts. */
+  private long valueByteCount;
 
   CountedSummary(Accumulator accumulator, int suffixWordCount, boolean isSorted) {
     super(accumulator, FIRST_SUFFIX_WORD + suffixWordCount);
@@ -52,6 +58,11 @@ abstract class CountedSummary extends Summary {
 
   final ValueCounts getValue(long code) {
     return Objects.requireNonNull(values.get(wrapCode(code)));
+  }
+
+  @Override
+  public long estimateByteCount() {
+    return super.estimateByteCount() + 2L * OBJECT_BYTES + valueByteCount;
   }
 
   @Override
@@ -84,7 +95,9 @@ abstract class CountedSummary extends Summary {
   @Override
   final void onTilesDiscarded() {
     for (ValueCounts value = firstValue; value != null; value = value.next) {
+      int pairCount = value.getPairCount();
       value.discardBefore(minTileIndex);
+      valueByteCount -= PAIR_BYTES * (pairCount - value.getPairCount());
       removeIfEmpty(value);
     }
   }
@@ -99,8 +112,11 @@ abstract class CountedSummary extends Summary {
     if (count < 0) {
       throw new IllegalArgumentException("the retracted event was not inserted with this input");
     }
-    if ((count == 0 || count == delta) && accumulator.function.limitsTileValues()) {
-      addTileValueCount(row, Long.signum(delta));
+    if (count == 0 || count == delta) {
+      valueByteCount += PAIR_BYTES * Long.signum(delta);
+      if (accumulator.function.limitsTileValues()) {
+        addTileValueCount(row, Long.signum(delta));
+      }
     }
     updateSuffixes(row, value, delta, oldLastTileIndex);
     removeIfEmpty(value);
@@ -119,6 +135,7 @@ abstract class CountedSummary extends Summary {
   private ValueCounts addValue(Value key) {
     ValueCounts value = new ValueCounts(key);
     values.put(value, value);
+    valueByteCount += estimateValueBytes(value);
     ValueCounts previous = null;
     if (sortedValues != null) {
       sortedValues.add(value);
@@ -133,11 +150,16 @@ abstract class CountedSummary extends Summary {
     if (value.getPairCount() == 0) {
       onValueRemoved(value);
       values.remove(value);
+      valueByteCount -= estimateValueBytes(value);
       if (sortedValues != null) {
         sortedValues.remove(value);
       }
       linkValues(value.previous, value.next);
     }
+  }
+
+  private static long estimateValueBytes(Value value) {
+    return 2L * OBJECT_BYTES + value.length;
   }
 
   private void linkValues(@Nullable ValueCounts previous, @Nullable ValueCounts next) {

@@ -69,6 +69,15 @@ public final class Event {
         : id.compareTo(other.id);
   }
 
+  /** Returns whether the two events, which have one identity, affect an aggregate equally. */
+  boolean hasSameInput(Event other) {
+    if (isSkipped || other.isSkipped) {
+      return isSkipped == other.isSkipped;
+    }
+    boolean isFailed = Double.isNaN(number);
+    return isFailed == Double.isNaN(other.number) && (isFailed || input.equals(other.input));
+  }
+
   void copyIdentityFrom(Event source) {
     timeMicros = source.timeMicros;
     id.copyFrom(source.id);

@@ -57,7 +57,7 @@ public final class EventInputs {
   }
 
   /**
-   * Returns the inputs of {@code features} for {@link #trySetStoredRow}, for the calling thread.
+   * Returns the inputs of {@code features} for {@link #trySelect}, for the calling thread.
    */
   static EventInputs createForStoredRows(ViewAggregator view, BitSet features) {
     ViewTransform transform = view.getInputTransform();
@@ -84,9 +84,13 @@ public final class EventInputs {
     offset = inputOffset;
   }
 
-  /** Selects {@code event}, or returns false if it lacks a derived column. */
-  boolean trySetStoredRow(EventRows.Row event) {
+  /**
+   * Selects {@code event} and gives {@code target} its identity, or returns false if it lacks a
+   * derived column.
+   */
+  boolean trySelect(EventRows.Row event, Event target) {
     byte[] buffer = event.getBuffer();
+    target.setIdentity(event.getTimeMicros(), buffer, event.getIdOffset(), event.getIdLength());
     if (projector == null) {
       row = buffer;
       offset = event.getRowOffset();

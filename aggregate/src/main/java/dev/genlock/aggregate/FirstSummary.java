@@ -12,6 +12,11 @@ final class FirstSummary extends RescanSummary {
   }
 
   @Override
+  public long estimateByteCount() {
+    return super.estimateByteCount() + states.size() * (3L * OBJECT_BYTES + maxInputLength);
+  }
+
+  @Override
   void addToState(int row, Event event) {
     states.get(row).addInput(event);
   }

@@ -13,6 +13,11 @@ final class RecentSummary extends RescanSummary {
   }
 
   @Override
+  public long estimateByteCount() {
+    return super.estimateByteCount() + accumulator.limit * (2L * OBJECT_BYTES + maxInputLength);
+  }
+
+  @Override
   long getStateTileIndex(int row) {
     return ALL_TILES;
   }

@@ -54,6 +54,9 @@ abstract class RescanSummary extends Summary {
     }
   }
 
+  /** The size of the longest variable-length input so far. */
+  int maxInputLength;
+
   /** Null unless a repair is pending. */
   private @Nullable List<Rescan> rescans;
 
@@ -76,6 +79,7 @@ abstract class RescanSummary extends Summary {
 
   @Override
   final void insertInput(int row, Event event) {
+    maxInputLength = Math.max(maxInputLength, event.input.length);
     Rescan rescan = findRescan(row);
     if (rescan == null) {
       addToState(row, event);

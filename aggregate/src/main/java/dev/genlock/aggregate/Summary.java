@@ -27,6 +27,9 @@ public abstract class Summary {
     DISCARDED
   }
 
+  /** About the size of a small object with an array, or of a map entry with its key. */
+  static final int OBJECT_BYTES = 128;
+
   private static final int TILE_INDEX = 0;
   private static final int EVENT_COUNT = 1;
   private static final int SUFFIX_ERROR_COUNT = 2;
@@ -174,6 +177,11 @@ public abstract class Summary {
    * changes nothing else in the summary.
    */
   public void restartRepair() {}
+
+  /** Returns the approximate size on the Java heap. */
+  public long estimateByteCount() {
+    return OBJECT_BYTES + (long) Long.BYTES * words.length;
+  }
 
   /** Fills {@code result} with {@code aggregate} at {@code readMicros}, from any thread. */
   public final ReadOutcome read(Aggregate aggregate, long readMicros, AggregateResult result) {

@@ -36,6 +36,12 @@ final class TopKSummary extends CountedSummary {
   }
 
   @Override
+  public long estimateByteCount() {
+    long rankingBytes = OBJECT_BYTES + 2L * Long.BYTES * (accumulator.limit + SPARE_VALUE_COUNT);
+    return super.estimateByteCount() + rankings.size() * rankingBytes;
+  }
+
+  @Override
   public boolean needsRepair() {
     return hasIncompleteRanking || repairPosition != null;
   }

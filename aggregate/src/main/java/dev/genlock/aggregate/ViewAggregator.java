@@ -1,5 +1,7 @@
 package dev.genlock.aggregate;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.Aggregation;
@@ -24,6 +26,13 @@ import java.util.Objects;
 /** The compiled features of one aggregate view. Immutable and thread-safe. */
 public final class ViewAggregator {
   final AggregateInputs inputs;
+
+  /** For each distinct accumulator, the feature with its longest window. */
+  final int[] accumulatorFeatures;
+
+  /** By feature, the index of its accumulator in {@link #accumulatorFeatures}. */
+  final int[] accumulatorIndexes;
+
   private final ViewTransform inputTransform;
   private final RowLayout outputLayout;
   private final List<Aggregate> aggregates = new ArrayList<>();
@@ -42,6 +51,15 @@ public final class ViewAggregator {
         throw e.withContext(describeFeature(view, feature));
       }
     }
+    List<Accumulator> accumulators =
+        aggregates.stream().map(Aggregate::accumulator).distinct().toList();
+    accumulatorIndexes =
+        aggregates.stream().map(Aggregate::accumulator).mapToInt(accumulators::indexOf).toArray();
+    accumulatorFeatures = new int[accumulators.size()];
+    IntStream.range(0, aggregates.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(feature -> aggregates.get(feature).window().lengthMicros))
+        .forEach(feature -> accumulatorFeatures[accumulatorIndexes[feature]] = feature);
   }
 
   /** Compiles the generation {@code view}, or throws for its first invalid feature. */
@@ -112,12 +130,7 @@ public final class ViewAggregator {
             ? ValueType.INT64
             : inputTransform.getOutputLayout().getType(expressionIndex);
     Window window = Window.of(aggregation);
-    Accumulator.Parameters parameters =
-        new Accumulator.Parameters(
-            aggregation.decimals(),
-            aggregation.limit(),
-            aggregation.percentile(),
-            aggregation.halfLife());
+    Accumulator.Parameters parameters = getParameters(aggregation);
     Accumulator accumulator =
         accumulatorsByIdentity.computeIfAbsent(
             Arrays.asList(
@@ -129,6 +142,11 @@ public final class ViewAggregator {
             _ -> new Accumulator(aggregation.function(), inputType, window, parameters));
     checkType(feature, accumulator.getResultType());
     return new Aggregate(accumulator, window);
+  }
+
+  static Accumulator.Parameters getParameters(Aggregation aggregation) {
+    return new Accumulator.Parameters(
+        aggregation.decimals(), aggregation.limit(), aggregation.percentile(), aggregation.halfLife());
   }
 
   private static void checkType(FeatureDefinition feature, ValueType resultType) {

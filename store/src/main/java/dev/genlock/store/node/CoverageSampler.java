@@ -156,7 +156,9 @@ final class CoverageSampler {
       table.sample(loop.getRandom(), Math.min(rowCount, SIZE_SAMPLE_ROW_COUNT), 0, sampledRows);
     }
     return new Sample(
-        request.sampleCoverage() ? createScan(generation, transform, table) : null,
+        request.sampleCoverage() && !generation.definition().isAggregate()
+            ? createScan(generation, transform, table)
+            : null,
         measureStoredBytes(transform, sampledRows));
   }
 

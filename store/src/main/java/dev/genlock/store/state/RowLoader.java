@@ -54,7 +54,7 @@ final class RowLoader {
       if (rows.getRowLength() > 0) {
         (isStaged ? table.newestStagedRow : table.newestRow).recordRow(rows);
       }
-      destinations[count] = isStaged ? state.getOrCreateStagedRows(table) : table.rows;
+      destinations[count] = state.getRowsFor(table, isStaged, rows);
       hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();

@@ -1,5 +1,8 @@
 package dev.genlock.store.state;
 
+import dev.genlock.store.events.LargeKeyIndex;
+import dev.genlock.store.events.EventTable;
+import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.archive.ArchiveFactory;
@@ -43,6 +46,7 @@ public final class ShardState {
   private final TreeMap<Integer, RowArchive> archives = new TreeMap<>();
   private final RowLoader loader = new RowLoader(this);
   private final TableDirectory completeViews = new TableDirectory();
+  private final LargeKeyIndex largeKeys = new LargeKeyIndex();
   private final LongAdder readKeyCount = new LongAdder();
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
@@ -129,6 +133,11 @@ public final class ShardState {
    */
   public TableDirectory getCompleteViews() {
     return completeViews;
+  }
+
+  /** Thread-safe. */
+  public LargeKeyIndex getLargeKeys() {
+    return largeKeys;
   }
 
   /** Thread-safe. */
@@ -277,6 +286,25 @@ public final class ShardState {
   @Nullable ShardTable findTableForRow(int tableId) {
     ShardTable table = findTable(tableId);
     return table != null || views.containsKey(tableId) ? table : getOrCreateSource(tableId);
+  }
+
+  /**
+   * Returns the served or staged rows of {@code table} for the key at the position of {@code row}.
+   * The first event makes them an {@link EventTable}, because a replay has no definitions.
+   */
+  SourceTable getRowsFor(ShardTable table, boolean isStaged, RowBlockReader row) {
+    SourceTable rows = isStaged ? getOrCreateStagedRows(table) : table.rows;
+    if (rows instanceof EventTable
+        || !EventKey.isEventKey(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())) {
+      return rows;
+    }
+    EventTable events = new EventTable(rows, memory.createSourceTable(random.nextLong()), largeKeys);
+    if (isStaged) {
+      table.stagedRows = events;
+    } else {
+      table.rows = events;
+    }
+    return events;
   }
 
   SourceTable getOrCreateStagedRows(ShardTable table) {

@@ -10,7 +10,10 @@ public final class RowPrefetcher implements KeyPrefetcher {
 
   @Override
   public void addKey(Table table, long hash) {
-    lookups.setLookup(keyCount, (RowTable) table, hash);
+    if (!(table instanceof RowTable rows)) {
+      return;
+    }
+    lookups.setLookup(keyCount, rows, hash);
     if (++keyCount == LookupBatch.WINDOW_SIZE) {
       flush();
     }

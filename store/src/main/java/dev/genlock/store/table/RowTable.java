@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * the owner thread.
  */
 public final class RowTable implements SourceTable {
-  public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE + RowTrailer.MAX_SIZE;
+  /** Has room for the encoding of the largest row in a chunk of events. */
+  public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE / 4 * 5;
+
 
   private static final int VISIT_BYTES_PER_ROW = 4;
   private static final long MIN_FREE_BYTES_TO_COMPACT = 64 << 10;

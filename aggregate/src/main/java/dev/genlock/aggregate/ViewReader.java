@@ -1,0 +1,263 @@
+package dev.genlock.aggregate;
+
+import dev.genlock.core.definition.Aggregation;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.RowWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Computes the generation row of some features of one view, from a key's events or its summary. It
+ * allocates only while its buffers grow. One thread creates and uses it.
+ *
+ * <p>A scan visits each event once. Features that differ only in their windows share a state, which
+ * gives each its result when the scan passes the start of its window.
+ */
+public final class ViewReader {
+  /** Whether a read has produced its row. */
+  public enum Outcome {
+    COMPLETE,
+    /** A write overlapped the read of a summary, or its repair is pending. */
+    BUSY,
+    /** The summary has dropped tiles that this read time needs. */
+    DISCARDED,
+    /** The windows hold more events than the scan may visit. */
+    TOO_MANY_EVENTS,
+    /** An event lacks a derived column. */
+    UNREADABLE
+  }
+
+  /** The state of the columns that differ only in their windows. */
+  private static final class SharedState {
+    final State state;
+    final int feature;
+
+    /** Whether the previous element of {@code states} has the same expression and filter. */
+    boolean repeatsInput;
+
+    /** The start of the longest complete window. */
+    long startMicros;
+
+    SharedState(State state, int feature) {
+      this.state = state;
+      this.feature = feature;
+    }
+  }
+
+  private final ViewAggregator view;
+  private final EventInputs inputs;
+  private final RowWriter row;
+  private final ResultWriter results;
+  private final AggregateResult result = new AggregateResult();
+  private final Event event = new Event();
+  private final SharedState[] states;
+
+  // By column of the row.
+  private final int[] features;
+  private final Aggregate[] aggregates;
+  private final SharedState[] statesByColumn;
+  private final long[] startMicros;
+
+  /** The columns from the latest window start to the earliest, of which some first are complete. */
+  private final int[] sortedColumns;
+
+  private int completeCount;
+  private long readMicros;
+  private long watermarkMicros;
+  private long completeSinceMicros;
+
+  /** The read times for which {@code startMicros} holds; the end is exclusive. */
+  private long validFromMicros = Long.MAX_VALUE;
+
+  private long validUntilMicros = Long.MIN_VALUE;
+  private int length;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private long loadSum;
+
+  public ViewReader(ViewAggregator view, BitSet selectedFeatures) {
+    this.view = view;
+    inputs = EventInputs.createForStoredRows(view, selectedFeatures);
+    row = new RowWriter(view.getOutputLayout().selectColumns(selectedFeatures));
+    results = new ResultWriter(row);
+    features = selectedFeatures.stream().toArray();
+    aggregates = selectedFeatures.stream().mapToObj(view::getAggregate).toArray(Aggregate[]::new);
+    startMicros = new long[features.length];
+    sortedColumns = new int[features.length];
+    statesByColumn = new SharedState[features.length];
+    states = createStates();
+  }
+
+  private SharedState[] createStates() {
+    Map<List<Object>, SharedState> statesByIdentity = new HashMap<>();
+    List<SharedState> created = new ArrayList<>();
+    for (int column = 0; column < features.length; column++) {
+      int feature = features[column];
+      Accumulator accumulator = aggregates[column].accumulator();
+      Aggregation aggregation = view.inputs.getView().features().get(feature).requireAggregation();
+      statesByColumn[column] =
+          statesByIdentity.computeIfAbsent(
+              List.of(
+                  accumulator.function,
+                  ViewAggregator.getParameters(aggregation),
+                  getInputKey(feature),
+                  accumulator.function.limitsTileValues() ? accumulator.stepMicros : 0),
+              _ -> {
+                created.add(new SharedState(accumulator.createState(), feature));
+                return created.getLast();
+              });
+    }
+    created.sort(Comparator.comparingLong(shared -> getInputKey(shared.feature)));
+    for (int index = 1; index < created.size(); index++) {
+      created.get(index).repeatsInput =
+          getInputKey(created.get(index).feature) == getInputKey(created.get(index - 1).feature);
+    }
+    return created.toArray(SharedState[]::new);
+  }
+
+  private long getInputKey(int feature) {
+    return (long) view.inputs.getExpressionIndex(feature) << Integer.SIZE
+        | Integer.toUnsignedLong(view.inputs.getFilterIndex(feature));
+  }
+
+  /**
+   * Sets the times of the next reads. A feature whose window starts before {@code
+   * newCompleteSinceMicros} is INCOMPLETE, and {@code newWatermarkMicros} is the row's event time.
+   */
+  public void setTimes(long newReadMicros, long newWatermarkMicros, long newCompleteSinceMicros) {
+    readMicros = newReadMicros;
+    watermarkMicros = newWatermarkMicros;
+    boolean hasMoved = readMicros < validFromMicros || readMicros >= validUntilMicros;
+    if (hasMoved) {
+      computeStarts();
+    }
+    if (hasMoved || completeSinceMicros != newCompleteSinceMicros) {
+      completeSinceMicros = newCompleteSinceMicros;
+      selectCompleteColumns();
+    }
+  }
+
+  private void computeStarts() {
+    validFromMicros = Long.MIN_VALUE;
+    validUntilMicros = Long.MAX_VALUE;
+    for (int column = 0; column < features.length; column++) {
+      Window window = aggregates[column].window();
+      startMicros[column] = window.getStartMicros(readMicros);
+      if (window.stepMicros != 0) {
+        long fromMicros = startMicros[column] + window.lengthMicros;
+        validFromMicros = Math.max(validFromMicros, fromMicros);
+        validUntilMicros = Math.min(validUntilMicros, fromMicros + window.stepMicros);
+      }
+    }
+    int[] sorted =
+        IntStream.range(0, features.length)
+            .boxed()
+            .sorted(Comparator.<Integer>comparingLong(column -> startMicros[column]).reversed())
+            .mapToInt(Integer::intValue)
+            .toArray();
+    Arrays.setAll(sortedColumns, index -> sorted[index]);
+  }
+
+  private void selectCompleteColumns() {
+    for (SharedState shared : states) {
+      shared.startMicros = Long.MAX_VALUE;
+    }
+    for (completeCount = 0; completeCount < features.length; completeCount++) {
+      int column = sortedColumns[completeCount];
+      if (startMicros[column] < completeSinceMicros) {
+        break;
+      }
+      statesByColumn[column].startMicros = startMicros[column];
+    }
+  }
+
+  /** Computes the row from {@code rows}, which must be before the newest event. */
+  public Outcome scanEvents(EventRows rows, int maxEventCount) {
+    beginRow();
+    for (SharedState shared : states) {
+      shared.state.clear();
+    }
+    int finishedCount = 0;
+    for (int eventCount = 0; finishedCount < completeCount; eventCount++) {
+      if (!rows.moveToPrevious()) {
+        break;
+      }
+      EventRows.Row stored = rows.getRow();
+      long timeMicros = stored.getTimeMicros();
+      while (finishedCount < completeCount
+          && timeMicros < startMicros[sortedColumns[finishedCount]]) {
+        finishColumn(sortedColumns[finishedCount++]);
+      }
+      if (finishedCount == completeCount) {
+        break;
+      } else if (eventCount == maxEventCount) {
+        return Outcome.TOO_MANY_EVENTS;
+      } else if (!inputs.trySelect(stored, event)) {
+        return Outcome.UNREADABLE;
+      }
+      addEvent(timeMicros);
+    }
+    while (finishedCount < completeCount) {
+      finishColumn(sortedColumns[finishedCount++]);
+    }
+    length = row.finish();
+    return Outcome.COMPLETE;
+  }
+
+  private void addEvent(long timeMicros) {
+    for (SharedState shared : states) {
+      if (!shared.repeatsInput) {
+        inputs.fillInput(shared.feature, event);
+      }
+      if (timeMicros >= shared.startMicros) {
+        shared.state.add(event);
+      }
+    }
+  }
+
+  private void finishColumn(int column) {
+    statesByColumn[column].state.finish(readMicros, result);
+    results.writeResult(column, aggregates[column], result);
+  }
+
+  /** Computes the row from {@code summary}, which belongs to a compilation of the same view. */
+  public Outcome readSummary(ViewSummary summary) {
+    loadSum = summary.prefetch();
+    beginRow();
+    for (int index = 0; index < completeCount; index++) {
+      int column = sortedColumns[index];
+      int feature = features[column];
+      Aggregate aggregate = summary.view.getAggregate(feature);
+      Summary.ReadOutcome outcome =
+          summary.summaries[view.accumulatorIndexes[feature]].read(aggregate, readMicros, result);
+      if (outcome != Summary.ReadOutcome.COMPLETE) {
+        return outcome == Summary.ReadOutcome.BUSY ? Outcome.BUSY : Outcome.DISCARDED;
+      }
+      results.writeResult(column, aggregate, result);
+    }
+    length = row.finish();
+    return Outcome.COMPLETE;
+  }
+
+  private void beginRow() {
+    row.begin(watermarkMicros, 0);
+    for (int index = completeCount; index < features.length; index++) {
+      row.setMissing(sortedColumns[index], FeatureStatus.INCOMPLETE);
+    }
+  }
+
+  /** Returns the array that holds the row of the last COMPLETE read at offset 0. */
+  public byte[] getRow() {
+    return row.getBuffer();
+  }
+
+  public int getRowLength() {
+    return length;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.genlock.store.events;
+
+import dev.genlock.aggregate.ViewAggregator;
+import dev.genlock.aggregate.ViewReader;
+import dev.genlock.aggregate.ViewReader.Outcome;
+import dev.genlock.core.image.Watermark;
+import dev.genlock.store.table.LookupBatch;
+import dev.genlock.transform.ViewProjector.AggregateSelection;
+import dev.genlock.transform.ViewTransform;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the rows of aggregate views for one read loop. */
+public final class AggregateReads {
+  /** The most events that one read of one key scans, in about half a millisecond. */
+  public static final int MAX_SCANNED_EVENT_COUNT = 2 * TableSummaries.EAGER_EVENT_COUNT;
+
+  /** Building a summary costs about as much as this many scans. */
+  private static final int SCAN_COUNT_PER_SUMMARY = 4;
+
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int MAX_SPIN_COUNT = 1 << 12;
+  private static final int MAX_READER_COUNT = 1024;
+
+  private final IdentityHashMap<AggregateSelection, ViewReader> readers = new IdentityHashMap<>();
+  private final KeyCursor cursor = new KeyCursor();
+  private boolean lacksSummary;
+
+  /**
+   * Returns the reader that holds the row of a lookup, or null if the key cannot be read now.
+   *
+   * @param recordLength the result of {@link LookupBatch#findRow}
+   */
+  public @Nullable ViewReader readRow(
+      AggregateSelection selection,
+      LookupBatch lookups,
+      int lookup,
+      int recordLength,
+      LargeKeyIndex largeKeys,
+      Watermark watermark,
+      long readMicros) {
+    ViewReader reader = getReader(selection);
+    reader.setTimes(readMicros, watermark.watermarkMicros(), watermark.completeSinceMicros());
+    ChunkReader record = cursor.reader;
+    if (recordLength > 0) {
+      lookups.copyRange(lookup, 0, recordLength, record.reserve(recordLength));
+    }
+    record.open(Math.max(0, recordLength));
+    Outcome outcome;
+    if (LargeKeyIndex.isReference(record)) {
+      LargeKey key = largeKeys.findKey(record);
+      outcome = key == null ? Outcome.BUSY : readLargeKey(key, selection.transform(), reader);
+    } else {
+      outcome = scanKey(null, reader);
+    }
+    lacksSummary = outcome == Outcome.TOO_MANY_EVENTS;
+    return outcome == Outcome.COMPLETE ? reader : null;
+  }
+
+  /** Returns whether the last key was too large to scan, and its summary could not be read. */
+  public boolean lacksSummary() {
+    return lacksSummary;
+  }
+
+  private ViewReader getReader(AggregateSelection selection) {
+    ViewReader reader = readers.get(selection);
+    if (reader == null) {
+      if (readers.size() == MAX_READER_COUNT) {
+        readers.clear();
+      }
+      reader = new ViewReader(new ViewAggregator(selection.transform()), selection.features());
+      readers.put(selection, reader);
+    }
+    return reader;
+  }
+
+  /** A write overlaps only a read that began before the key was pending, so retries are rare. */
+  private Outcome readLargeKey(LargeKey key, ViewTransform view, ViewReader reader) {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      long stamp = key.lock.tryOptimisticRead();
+      for (int spinCount = 0; stamp == 0 && spinCount < MAX_SPIN_COUNT; spinCount++) {
+        Thread.onSpinWait();
+        stamp = key.lock.tryOptimisticRead();
+      }
+      Outcome outcome = stamp == 0 ? Outcome.BUSY : readUnvalidated(key, view, reader);
+      if (key.lock.validate(stamp)) {
+        return outcome;
+      }
+    }
+    return Outcome.BUSY;
+  }
+
+  private Outcome readUnvalidated(LargeKey key, ViewTransform view, ViewReader reader) {
+    KeySummary summary = key.findSummary(view);
+    if (summary != null && summary.isBuilt) {
+      if (!summary.wasRead) {
+        summary.wasRead = true;
+      }
+      Outcome outcome = reader.readSummary(summary.summary);
+      if (outcome == Outcome.COMPLETE) {
+        return outcome;
+      } else if (outcome == Outcome.DISCARDED) {
+        summary.isOutdated = true;
+      }
+    }
+    if ((summary == null || summary.isOutdated) && ++key.scanCount == SCAN_COUNT_PER_SUMMARY) {
+      key.tableSummaries.requestSummary(key, view);
+    }
+    return scanKey(key, reader);
+  }
+
+  private Outcome scanKey(@Nullable LargeKey key, ViewReader reader) {
+    cursor.selectKey(key);
+    cursor.seekToEnd();
+    Outcome outcome = reader.scanEvents(cursor, MAX_SCANNED_EVENT_COUNT);
+    return cursor.hasLostChunk ? Outcome.BUSY : outcome;
+  }
+}

@@ -1,0 +1,116 @@
+package dev.genlock.store.events;
+
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.store.table.Table;
+
+/**
+ * Decodes a <i>chunk</i>: up to {@link #MAX_EVENT_COUNT} events of one key, from newest to oldest.
+ * Each {@link StoredEvent} is saved as the bytes in which it differs from the one before it.
+ *
+ * <pre>
+ * byte  the number of events, which is at least 1
+ * for each event:
+ *   byte  the number of its words, or 0 if an int with that number follows
+ *   for each word, a byte whose bits select the bytes that differ
+ *   the exclusive or of each such byte with the previous event's
+ * </pre>
+ */
+final class ChunkReader {
+  static final int MAX_EVENT_COUNT = 64;
+  static final int HEADER_SIZE = 1;
+
+  /** For each byte of bits, the word with 0xFF in the selected bytes. */
+  static final long[] BYTE_MASKS = new long[256];
+
+  static {
+    for (int bits = 0; bits < BYTE_MASKS.length; bits++) {
+      BYTE_MASKS[bits] = Long.expand(bits, 0x0101_0101_0101_0101L) * 0xFF;
+    }
+  }
+
+  final StoredEvent event = new StoredEvent();
+
+  /** Has 8 spare bytes after the chunk. */
+  byte[] chunk = new byte[512];
+
+  int length;
+
+  /** The offset of the event after {@link #event}. */
+  int position;
+
+  private int remainingCount;
+
+  /** Returns the array into which the caller copies a record of {@code recordLength} bytes. */
+  byte[] reserve(int recordLength) {
+    if (recordLength + Long.BYTES > chunk.length) {
+      chunk = new byte[recordLength + recordLength / 2 + Long.BYTES];
+    }
+    return chunk;
+  }
+
+  /** Opens the record of {@code key}, or an empty chunk and returns false if there is none. */
+  boolean tryLoad(Table table, long hash, byte[] key, int keyOffset, int keyLength) {
+    int recordLength = table.copyRow(hash, key, keyOffset, keyLength, chunk, 0);
+    while (recordLength + Long.BYTES > chunk.length) {
+      recordLength = table.copyRow(hash, key, keyOffset, keyLength, reserve(recordLength), 0);
+    }
+    open(Math.max(0, recordLength));
+    return recordLength >= 0;
+  }
+
+  /** Moves before the first event of the record in {@link #chunk}. The length 0 has no events. */
+  void open(int recordLength) {
+    if (recordLength == 0) {
+      chunk[0] = 0;
+    }
+    length = Math.max(HEADER_SIZE, recordLength);
+    position = HEADER_SIZE;
+    remainingCount = getEventCount();
+    event.resize(0);
+  }
+
+  /** Returns 0 if the record is empty or refers to a {@link LargeKey}. */
+  int getEventCount() {
+    return chunk[0];
+  }
+
+  /** Decodes the next older event, or returns false after the oldest. */
+  boolean readEvent() {
+    if (remainingCount == 0) {
+      return false;
+    }
+    remainingCount--;
+    byte[] input = chunk;
+    int maskOffset = position + 1;
+    int wordCount = input[position] & 0xFF;
+    if (wordCount == 0) {
+      wordCount = LittleEndian.getInt(input, maskOffset);
+      maskOffset += Integer.BYTES;
+    }
+    if (wordCount != event.wordCount) {
+      event.resize(wordCount);
+    }
+    byte[] words = event.bytes;
+    int offset = maskOffset + wordCount;
+    for (int index = 0; index < wordCount; index++) {
+      int bits = input[maskOffset + index] & 0xFF;
+      long difference = Long.expand(LittleEndian.getLong(input, offset), BYTE_MASKS[bits]);
+      int wordOffset = index * Long.BYTES;
+      LittleEndian.putLong(words, wordOffset, LittleEndian.getLong(words, wordOffset) ^ difference);
+      offset += Integer.bitCount(bits);
+    }
+    position = offset;
+    return true;
+  }
+
+  /** Returns whether the chunk has the event, which is then the current one. */
+  boolean trySeek(EventIdentity identity) {
+    while (readEvent()) {
+      int order = event.compareTo(identity);
+      if (order <= 0) {
+        return order == 0;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.genlock.store.events;
+
+import dev.genlock.aggregate.SummaryWriter;
+import dev.genlock.transform.ViewTransform;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The summaries of one table, which are a cache: a key gets one when reads have scanned it
+ * repeatedly, or at once if it is too large to scan. The protocol loop calls all methods but {@link
+ * #requestSummary}.
+ */
+final class TableSummaries {
+  /** A key with this many events is summarized before any read, which could not scan it soon. */
+  static final int EAGER_EVENT_COUNT = 4096;
+
+  /** The events that a repair visits before it yields. */
+  private static final int REPAIR_SLICE_EVENT_COUNT = 2048;
+
+  private record Request(LargeKey key, ViewTransform view) {}
+
+  private final LinkedHashSet<LargeKey> keys = new LinkedHashSet<>();
+
+  /** In the order in which the eviction visits them. */
+  private final LinkedHashSet<KeySummary> summaries = new LinkedHashSet<>();
+
+  /** Those that are being built or repaired. */
+  private final LinkedHashSet<KeySummary> unfinished = new LinkedHashSet<>();
+
+  private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  private final KeyCursor cursor = new KeyCursor();
+  private Map<ViewTransform, SummaryWriter> writers = new LinkedHashMap<>();
+  private long minReadMicros = Long.MIN_VALUE / 2;
+  private long byteCount;
+
+  void addKey(LargeKey key) {
+    keys.add(key);
+  }
+
+  void removeKey(LargeKey key) {
+    keys.remove(key);
+    Arrays.stream(key.summaries).forEach(this::removeSummary);
+  }
+
+  List<LargeKey> listKeys() {
+    return List.copyOf(keys);
+  }
+
+  boolean hasKeys() {
+    return !keys.isEmpty();
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns whether a summary of {@code view}, or of any view if it is null, is being built. */
+  @SuppressWarnings("ReferenceEquality") // A node compiles each view once.
+  boolean isBuilding(@Nullable ViewTransform view) {
+    return unfinished.stream()
+        .anyMatch(
+            summary ->
+                !summary.isBuilt
+                    && summary.key.eventCount >= EAGER_EVENT_COUNT
+                    && (view == null || summary.view == view));
+  }
+
+  /** Asks for a summary that the key lacks or that is outdated. Thread-safe. */
+  void requestSummary(LargeKey key, ViewTransform view) {
+    requests.add(new Request(key, view));
+  }
+
+  /**
+   * Follows the complete views of the table, and starts the summaries that reads have asked for.
+   *
+   * @param newMinReadMicros the earliest time at which a read may still be made
+   */
+  void update(Map<ViewTransform, SummaryWriter> newWriters, long newMinReadMicros) {
+    minReadMicros = newMinReadMicros;
+    if (!writers.equals(newWriters)) {
+      Map<ViewTransform, SummaryWriter> oldWriters = writers;
+      writers = newWriters;
+      summaries.stream()
+          .filter(summary -> !writers.containsKey(summary.view))
+          .toList()
+          .forEach(this::removeSummary);
+      for (ViewTransform view : writers.keySet()) {
+        if (!oldWriters.containsKey(view)) {
+          keys.stream()
+              .filter(key -> key.eventCount >= EAGER_EVENT_COUNT)
+              .forEach(key -> startSummary(key, view));
+        }
+      }
+    }
+    for (Request request = requests.poll(); request != null; request = requests.poll()) {
+      request.key.scanCount = 0;
+      if (keys.contains(request.key)) {
+        startSummary(request.key, request.view);
+      }
+    }
+  }
+
+  /**
+   * Follows the change of one event, which the key's chunks have already. Null stands for no event
+   * or a retraction.
+   */
+  void handleChange(
+      LargeKey key,
+      EventIdentity identity,
+      @Nullable StoredEvent oldEvent,
+      @Nullable StoredEvent newEvent) {
+    for (KeySummary summary : key.summaries) {
+      if (identity.compareTo(summary.start) < 0) {
+        continue;
+      }
+      summary.writer.discardTiles(summary.summary, minReadMicros);
+      if (!summary.writer.tryReplace(summary.summary, oldEvent, newEvent)) {
+        removeSummary(summary);
+        continue;
+      }
+      if (oldEvent != null
+          && summary.summary.needsRepair()
+          && !unfinished.contains(summary)
+          && !tryRepair(summary)) {
+        unfinished.add(summary);
+      }
+      updateByteCount(summary);
+    }
+  }
+
+  /** Called when {@code key} has got one more event. */
+  void handleGrowth(LargeKey key) {
+    if (key.eventCount == EAGER_EVENT_COUNT) {
+      writers.keySet().forEach(view -> startSummary(key, view));
+    }
+  }
+
+  boolean hasWork() {
+    return !unfinished.isEmpty();
+  }
+
+  /**
+   * Builds and repairs summaries in turn, and returns the unused part of {@code maxUpdateCount}. An
+   * update adds one event to one accumulator.
+   */
+  int doWork(int maxUpdateCount) {
+    int remainingCount = maxUpdateCount;
+    while (remainingCount > 0 && !unfinished.isEmpty()) {
+      KeySummary summary = unfinished.removeFirst();
+      if (summary.isBuilt) {
+        remainingCount -= REPAIR_SLICE_EVENT_COUNT;
+        tryRepair(summary);
+      } else {
+        remainingCount = buildSlice(summary, remainingCount);
+      }
+      if (summaries.contains(summary)) {
+        updateByteCount(summary);
+        if (!summary.isBuilt || summary.summary.needsRepair()) {
+          unfinished.add(summary);
+        }
+      }
+    }
+    return remainingCount;
+  }
+
+  /**
+   * Visits up to {@code maxCount} summaries, and removes those that no read has used since their
+   * last visit, until it has freed {@code excessBytes}.
+   */
+  void evictSummaries(long excessBytes, int maxCount) {
+    long targetBytes = byteCount - excessBytes;
+    for (int count = 0; count < maxCount && byteCount > Math.max(0, targetBytes); count++) {
+      KeySummary summary = summaries.getFirst();
+      if (summary.wasRead) {
+        summary.wasRead = false;
+        summaries.addLast(summary);
+      } else {
+        removeSummary(summary);
+      }
+    }
+  }
+
+  private void startSummary(LargeKey key, ViewTransform view) {
+    SummaryWriter writer = writers.get(view);
+    KeySummary existing = key.findSummary(view);
+    if (writer == null || (existing != null && !existing.isOutdated)) {
+      return;
+    } else if (existing != null) {
+      removeSummary(existing);
+    }
+    KeySummary summary = new KeySummary(key, view, writer);
+    KeySummary[] extended = Arrays.copyOf(key.summaries, key.summaries.length + 1);
+    extended[extended.length - 1] = summary;
+    key.summaries = extended;
+    summaries.add(summary);
+    unfinished.add(summary);
+    updateByteCount(summary);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the protocol loop writes.
+  private void removeSummary(KeySummary summary) {
+    summary.key.summaries =
+        Arrays.stream(summary.key.summaries)
+            .filter(other -> !other.equals(summary))
+            .toArray(KeySummary[]::new);
+    summaries.remove(summary);
+    unfinished.remove(summary);
+    byteCount -= summary.byteCount;
+  }
+
+  /** Returns the unused part of {@code maxUpdateCount}. */
+  private int buildSlice(KeySummary summary, int maxUpdateCount) {
+    SummaryWriter writer = summary.writer;
+    writer.discardTiles(summary.summary, minReadMicros);
+    long startMicros = writer.getStartMicros(summary.summary);
+    cursor.selectKey(summary.key);
+    cursor.seekBefore(summary.start);
+    int remainingCount = maxUpdateCount;
+    while (cursor.moveToPreviousRow() && cursor.getRow().getTimeMicros() >= startMicros) {
+      StoredEvent event = cursor.getRow();
+      if (!event.isRetraction() && !writer.tryReplace(summary.summary, null, event)) {
+        removeSummary(summary);
+        return remainingCount;
+      }
+      remainingCount -= writer.getAccumulatorCount();
+      if (remainingCount <= 0) {
+        summary.start = event.copyIdentity();
+        return remainingCount;
+      }
+    }
+    summary.start = EventIdentity.MIN;
+    summary.isBuilt = true;
+    return remainingCount - writer.getAccumulatorCount();
+  }
+
+  private boolean tryRepair(KeySummary summary) {
+    cursor.selectKey(summary.key);
+    return summary.writer.repair(summary.summary, cursor, REPAIR_SLICE_EVENT_COUNT);
+  }
+
+  private void updateByteCount(KeySummary summary) {
+    long newByteCount = summary.summary.estimateByteCount();
+    byteCount += newByteCount - summary.byteCount;
+    summary.byteCount = newByteCount;
+  }
+}
