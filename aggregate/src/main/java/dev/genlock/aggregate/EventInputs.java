@@ -56,9 +56,7 @@ public final class EventInputs {
     return new EventInputs(view, layout, columns, null);
   }
 
-  /**
-   * Returns the inputs of {@code features} for {@link #trySelect}, for the calling thread.
-   */
+  /** Returns the inputs of {@code features} for {@link #trySelect}, for the calling thread. */
   static EventInputs createForStoredRows(ViewAggregator view, BitSet features) {
     ViewTransform transform = view.getInputTransform();
     AggregateInputs inputs = view.inputs;

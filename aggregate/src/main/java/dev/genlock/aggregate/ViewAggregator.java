@@ -1,7 +1,5 @@
 package dev.genlock.aggregate;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.Aggregation;
@@ -18,10 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The compiled features of one aggregate view. Immutable and thread-safe. */
 public final class ViewAggregator {
@@ -146,7 +146,10 @@ public final class ViewAggregator {
 
   static Accumulator.Parameters getParameters(Aggregation aggregation) {
     return new Accumulator.Parameters(
-        aggregation.decimals(), aggregation.limit(), aggregation.percentile(), aggregation.halfLife());
+        aggregation.decimals(),
+        aggregation.limit(),
+        aggregation.percentile(),
+        aggregation.halfLife());
   }
 
   private static void checkType(FeatureDefinition feature, ValueType resultType) {

@@ -269,7 +269,13 @@ public final class GenlockClient implements AutoCloseable {
         ClientReply.Source::epoch,
         reply ->
             new SourceWriter(
-                this, context, engine.writes, writeRecorder, reply.source(), revision));
+                this,
+                context,
+                engine.writes,
+                writeRecorder,
+                reply.source(),
+                reply.otherGroupings(),
+                revision));
   }
 
   /** Opens a session whose input is named like its writer. */
@@ -301,7 +307,7 @@ public final class GenlockClient implements AutoCloseable {
         callAdminAsync(
             new AdminRequest.OpenWriter(
                 source.definition().name(), source.number(), writerName, input)),
-        reply -> new WriterSession(this, context, engine.writes, writer, writerName, reply));
+        reply -> new WriterSession(this, context, writer, writerName, reply));
   }
 
   public AdminClient getAdminClient() {

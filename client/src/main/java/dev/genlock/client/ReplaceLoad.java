@@ -85,12 +85,7 @@ public final class ReplaceLoad implements AutoCloseable {
 
   /** Like {@link #writeAsync}, for a row block. */
   public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock) {
-    return trackWrite(
-        () ->
-            client
-                .getBulkClient()
-                .writeBlockAndCountAsync(
-                    writer.getSource().keyspaceId(), rowBlock, mode.kind(), mode.writer()));
+    return trackWrite(() -> writer.writeBlockAsync(rowBlock, mode));
   }
 
   private CompletableFuture<WriteResult> trackWrite(

@@ -6,7 +6,6 @@ import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
-import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
@@ -43,6 +42,7 @@ public final class SourceWriter {
   private final WriteDispatcher dispatcher;
   private final WriteRecorder recorder;
   private final SourceGeneration source;
+  private final GroupingSplitter splitter;
   private final ConcurrentLinkedQueue<SourceRowEncoder> idleEncoders =
       new ConcurrentLinkedQueue<>();
 
@@ -52,6 +52,7 @@ public final class SourceWriter {
       WriteDispatcher dispatcher,
       WriteRecorder recorder,
       SourceGeneration source,
+      List<SourceGeneration> otherGroupings,
       @Nullable String revision) {
     String declared = source.definition().revision();
     if (!Objects.equals(revision, declared)) {
@@ -69,6 +70,7 @@ public final class SourceWriter {
     this.dispatcher = dispatcher;
     this.recorder = recorder;
     this.source = source;
+    splitter = new GroupingSplitter(source, otherGroupings);
   }
 
   private static String describeRevision(@Nullable String revision) {
@@ -112,9 +114,7 @@ public final class SourceWriter {
             rows,
             recordAttempt(
                 rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller()));
-    return context
-        .await(() -> dispatcher.submit(source.keyspaceId(), block, mode, true))
-        .includeDroppedRows(rows.size());
+    return context.await(() -> submitBlock(block, mode, true)).includeDroppedRows(rows.size());
   }
 
   /** Like {@link #write(List)}, but fails with OVERLOADED instead of waiting for buffer space. */
@@ -144,7 +144,27 @@ public final class SourceWriter {
   private CompletableFuture<WriteResult> submitBlock(
       EncodedRows rows, WriteMode mode, boolean waitForSpace) {
     return dispatcher.submit(
-        source.keyspaceId(), rows.block, mode, waitForSpace, rows.pendingCreatedTime);
+        splitter.splitBlock(rows.block, mode), waitForSpace, rows.pendingCreatedTime);
+  }
+
+  /** Writes a block of {@link #encodeRows(List, long)}, to every grouping of an event source. */
+  public WriteResult writeBlock(byte[] rowBlock, WriteMode mode) {
+    return context.await(() -> submitBlock(rowBlock, mode, true));
+  }
+
+  /** Like {@link #writeBlock}, but fails with OVERLOADED instead of waiting for buffer space. */
+  public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock, WriteMode mode) {
+    return ClientContext.catchFailure(() -> submitBlock(rowBlock, mode, false));
+  }
+
+  CompletableFuture<WriteResult> submitBlock(byte[] block, WriteMode mode, boolean waitForSpace) {
+    CompletableFuture<WriteResult> result =
+        submitBlock(new EncodedRows(block, null), mode, waitForSpace);
+    if (!splitter.hasCopies()) {
+      return result;
+    }
+    int rowCount = dispatcher.validateBlock(block, "event time");
+    return ClientContext.convertResult(result, saved -> saved.includeDroppedRows(rowCount));
   }
 
   /**
@@ -161,6 +181,7 @@ public final class SourceWriter {
    * the first that the registry recorded, so the correction takes effect once.
    */
   public WriteResult overwrite(List<? extends Map<String, ?>> rows, AdminOptions options) {
+    checkCorrectable();
     if (options.dryRun()) {
       validate(rows);
       return new WriteResult(rows.size(), 0);
@@ -219,11 +240,12 @@ public final class SourceWriter {
   /** Like {@link #prepareCorrection}, without an idempotency key. */
   public CompletableFuture<CorrectionToken> prepareCorrectionAsync(
       List<? extends Map<String, ?>> rows) {
-    return prepareCorrectionAsync(rows, AdminOptions.DEFAULT);
+    return ClientContext.catchFailure(() -> prepareCorrectionAsync(rows, AdminOptions.DEFAULT));
   }
 
   private CompletableFuture<CorrectionToken> prepareCorrectionAsync(
       List<? extends Map<String, ?>> rows, AdminOptions options) {
+    checkCorrectable();
     if (rows.isEmpty()) {
       return CompletableFuture.completedFuture(
           CorrectionToken.create(new byte[0], 0, 0, 0, new long[0]));
@@ -278,7 +300,7 @@ public final class SourceWriter {
 
   /** Throws what {@link #write(List)} would throw for an invalid row, and writes nothing. */
   public void validate(List<? extends Map<String, ?>> rows) {
-    encodeRows(rows, 0);
+    splitter.splitBlock(encodeRows(rows, 0), new WriteMode(ClientRequest.WriteKind.PUSH, null));
   }
 
   /**
@@ -311,8 +333,8 @@ public final class SourceWriter {
   }
 
   /**
-   * Encodes rows for {@link GenlockClient#writeBlock}, with the default created time {@code
-   * createdMicros}. Of a key's rows with equal times, only the last is encoded.
+   * Encodes rows for {@link #writeBlock}, with the default created time {@code createdMicros}. Of a
+   * key's rows with equal times, only the last is encoded.
    */
   public byte[] encodeRows(List<? extends Map<String, ?>> rows, long createdMicros) {
     SourceRowEncoder idleEncoder = idleEncoders.poll();
@@ -327,21 +349,19 @@ public final class SourceWriter {
       throw e.withContext("rows[" + block.getRowCount() + "]");
     }
     idleEncoders.add(encoder);
-    checkRowSizes(block);
+    GroupingSplitter.checkRowSizes(source, block);
     byte[] encoded = block.toByteArray();
     dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
-    RowBlockWriter lastRows = block.getRowCount() > 1 ? RowTies.removeEarlierRows(block) : block;
+    RowBlockWriter lastRows =
+        block.getRowCount() > 1 && !splitter.hasCopies() ? RowTies.removeEarlierRows(block) : block;
     return lastRows.getRowCount() == block.getRowCount() ? encoded : lastRows.toByteArray();
   }
 
-  private void checkRowSizes(RowBlockWriter block) {
-    RowBlockReader row = block.createReader();
-    for (int index = 0; row.next(); index++) {
-      try {
-        source.checkRowSize(row.getKeyLength(), row.getRowLength());
-      } catch (GenlockException e) {
-        throw e.withContext("rows[" + index + "]");
-      }
+  private void checkCorrectable() {
+    if (source.definition().isEventSource()) {
+      throw GenlockException.invalidArgument(
+          "source %s is an event source, which takes no overwrite; write the event again with the same keys, time and id, which replaces it"
+              .formatted(source.definition().name()));
     }
   }
 

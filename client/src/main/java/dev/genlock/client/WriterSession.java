@@ -1,7 +1,6 @@
 package dev.genlock.client;
 
 import dev.genlock.client.connection.ClientContext;
-import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
@@ -34,7 +33,6 @@ public final class WriterSession implements AutoCloseable {
 
   private final GenlockClient client;
   private final ClientContext context;
-  private final WriteDispatcher dispatcher;
   private final SourceWriter sourceWriter;
   private final SourceGeneration source;
   private final ClientRequest.Writer identity;
@@ -57,13 +55,11 @@ public final class WriterSession implements AutoCloseable {
   WriterSession(
       GenlockClient client,
       ClientContext context,
-      WriteDispatcher dispatcher,
       SourceWriter sourceWriter,
       String name,
       WriterReply opened) {
     this.client = client;
     this.context = context;
-    this.dispatcher = dispatcher;
     this.sourceWriter = sourceWriter;
     this.source = sourceWriter.getSource();
     this.identity = new ClientRequest.Writer(name, opened.token());
@@ -135,7 +131,7 @@ public final class WriterSession implements AutoCloseable {
 
   /** Like {@link #writeAndCountAsync}, for a row block. */
   public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock) {
-    return trackWrite(dispatcher.submit(source.keyspaceId(), rowBlock, mode, false));
+    return trackWrite(sourceWriter.submitBlock(rowBlock, mode, false));
   }
 
   private CompletableFuture<WriteResult> trackWrite(CompletableFuture<WriteResult> submitted) {

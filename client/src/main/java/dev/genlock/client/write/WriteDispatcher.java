@@ -151,57 +151,75 @@ public final class WriteDispatcher {
    */
   public CompletableFuture<WriteResult> submit(
       int keyspaceId, byte[] block, WriteMode mode, boolean waitForSpace) {
-    return submit(keyspaceId, block, mode, waitForSpace, null);
+    return submit(List.of(new WritePart(keyspaceId, block, mode)), waitForSpace, null);
   }
 
   /**
-   * Starts a write that is sent once {@code createdTime}, unless null, has replaced each {@link
-   * #PENDING_CREATED_MICROS} in {@code block}. Thread-safe.
+   * Starts all {@code parts} or none, and gives the result of the first. They are sent once {@code
+   * createdTime}, unless null, has replaced each {@link #PENDING_CREATED_MICROS}. Thread-safe.
    */
   public CompletableFuture<WriteResult> submit(
-      int keyspaceId,
-      byte[] block,
-      WriteMode mode,
-      boolean waitForSpace,
-      @Nullable CompletableFuture<Long> createdTime) {
-    int rowCount = validateBlock(block, "event time");
-    if (rowCount == 0) {
+      List<WritePart> parts, boolean waitForSpace, @Nullable CompletableFuture<Long> createdTime) {
+    int[] rowCounts =
+        parts.stream().mapToInt(part -> validateBlock(part.block(), "event time")).toArray();
+    if (rowCounts[0] == 0) {
       return CompletableFuture.completedFuture(new WriteResult(0, 0));
     }
-    // A block with rows of several sources counts for that of its first row.
-    RowBlockReader firstRow = new RowBlockReader(block);
+    // A call with rows of several sources counts for that of its first row.
+    RowBlockReader firstRow = new RowBlockReader(parts.get(0).block());
     firstRow.next();
     int sourceId = firstRow.getTableId();
-    buffer.reserveSpace(sourceId, block.length, waitForSpace);
+    int byteCount = parts.stream().mapToInt(part -> part.block().length).sum();
+    buffer.reserveSpace(sourceId, byteCount, waitForSpace);
     CompletableFuture<WriteResult> saved =
         context.submit(
             ErrorCode.OUTCOME_UNKNOWN,
             future -> {
-              if (topology.getShardMap(keyspaceId).isRemoved()) {
-                throw new GenlockException(
-                    ErrorCode.NOT_FOUND,
-                    "the source generation is retired, and its keyspace "
-                        + keyspaceId
-                        + " was removed");
+              parts.forEach(part -> checkPart(part, waitForSpace));
+              if (parts.size() == 1) {
+                startCall(parts.get(0), rowCounts[0], createdTime, future);
+                return;
               }
-              if (mode.kind() == ClientRequest.WriteKind.PUSH && !waitForSpace) {
-                checkBacklogs(keyspaceId, block, mode);
+              List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+              for (int index = 0; index < parts.size(); index++) {
+                results.add(new CompletableFuture<>());
+                startCall(parts.get(index), rowCounts[index], createdTime, results.get(index));
               }
-              long deadlineNanos =
-                  context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
-              Call call = new Call(future, topology.getShardMap(keyspaceId), mode, deadlineNanos);
-              call.rowCount = rowCount;
-              calls.add(call);
-              if (createdTime == null) {
-                enqueueRows(call, new RowBlockReader(block));
-              } else {
-                enqueueWhenDated(call, block, createdTime);
-              }
-              scheduleSweep();
+              WritePart.completeAfter(results, future);
             });
     // The space is free before the caller learns the result, so that its next write finds it.
-    int byteCount = block.length;
     return ClientContext.runFirst(saved, error -> buffer.releaseSpace(sourceId, byteCount));
+  }
+
+  private void checkPart(WritePart part, boolean waitForSpace) {
+    if (topology.getShardMap(part.keyspaceId()).isRemoved()) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "the source generation is retired, and its keyspace "
+              + part.keyspaceId()
+              + " was removed");
+    }
+    if (part.mode().kind() == ClientRequest.WriteKind.PUSH && !waitForSpace) {
+      checkBacklogs(part.keyspaceId(), part.block(), part.mode());
+    }
+  }
+
+  private void startCall(
+      WritePart part,
+      int rowCount,
+      @Nullable CompletableFuture<Long> createdTime,
+      CompletableFuture<WriteResult> future) {
+    long deadlineNanos = context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
+    Call call =
+        new Call(future, topology.getShardMap(part.keyspaceId()), part.mode(), deadlineNanos);
+    call.rowCount = rowCount;
+    calls.add(call);
+    if (createdTime == null) {
+      enqueueRows(call, new RowBlockReader(part.block()));
+    } else {
+      enqueueWhenDated(call, part.block(), createdTime);
+    }
+    scheduleSweep();
   }
 
   /**

@@ -29,14 +29,7 @@ public final class RowProjector {
     int size = copyValues(row, offset);
     output = writer.getBuffer();
     if (StreamOrigin.isPresent(row, offset)) {
-      output =
-          StreamOrigin.markRow(
-              output,
-              size,
-              StreamOrigin.getOrderMicros(row, offset, length),
-              StreamOrigin.getTieValue(row, offset, length),
-              StreamOrigin.getRecordOffset(row, offset),
-              StreamOrigin.getPartitionTag(row, offset));
+      output = StreamOrigin.copyOrigin(row, offset, length, output, size);
       size = output.length;
     }
     if (RowTrailer.isPresent(row, offset)) {

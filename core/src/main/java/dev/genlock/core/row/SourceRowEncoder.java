@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The map holds the key fields, the timestamp field and every column; a null must be explicit.
  * {@value #DELETE_FIELD} set to true makes a tombstone, which needs no columns. {@value
  * #CREATED_TIME_FIELD} overrides the created time. Any other field is an error.
+ *
+ * <p>The key of an event is an {@link EventKey}, so a retraction needs the id too. In the first of
+ * several groupings it also keeps the other groupings' keys, until {@link EventFanOut} has used
+ * them.
  */
 public final class SourceRowEncoder {
   public static final String DELETE_FIELD = "_delete";
@@ -27,7 +31,16 @@ public final class SourceRowEncoder {
   private final RowWriter writer;
   private final Set<String> knownFields = new LinkedHashSet<>();
 
+  /** The column of the event id, or -1. */
+  private final int idColumn;
+
+  /** The first column that is the key field of another grouping, or else the number of columns. */
+  private final int firstKeyColumn;
+
   public SourceRowEncoder(SourceDefinition source) {
+    idColumn =
+        source.isEventSource() ? source.findColumnIndex(source.requireEvents().idField()) : -1;
+    firstKeyColumn = source.listDeclaredColumns().size();
     this.source = source;
     keyCodec = KeyCodec.of(source.entities());
     writer = new RowWriter(RowLayout.of(source));
@@ -39,7 +52,23 @@ public final class SourceRowEncoder {
   }
 
   public byte[] encodeKey(Map<String, ? extends @Nullable Object> values) {
-    return keyCodec.encode(values);
+    byte[] entityKey = keyCodec.encode(values);
+    if (idColumn < 0) {
+      return entityKey;
+    }
+    String field = source.timestampField();
+    try {
+      long timeMicros = ValueCoercion.toTimestampMicros(getRequired(values, field));
+      field = source.columns().get(idColumn).name();
+      Object id = decodeColumn(values, idColumn);
+      if (id == null) {
+        throw invalidArgument("the event id is null");
+      }
+      return EventKey.encode(
+          entityKey, timeMicros, ValueCoercion.coerce(source.columns().get(idColumn).type(), id));
+    } catch (GenlockException e) {
+      throw e.withContext("field " + field);
+    }
   }
 
   /** Encodes the row and returns the size of the result in {@link #getOutput}. */
@@ -62,16 +91,20 @@ public final class SourceRowEncoder {
               ? defaultCreatedTimeMicros
               : ValueCoercion.toTimestampMicros(createdTime);
       field = DELETE_FIELD;
-      if (isDeleteFlagSet(values.get(field))) {
+      boolean isDelete = isDeleteFlagSet(values.get(field));
+      if (isDelete && (source.countGroupings() == 1 || source.getGroupingIndex() > 0)) {
         return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
       }
       writer.begin(eventTimeMicros, createdTimeMicros);
-      for (int column = 0; column < source.columns().size(); column++) {
+      for (int column = isDelete ? firstKeyColumn : 0; column < source.columns().size(); column++) {
         field = source.columns().get(column).name();
-        ValueType type = source.columns().get(column).type();
-        writer.setValue(column, ValueCoercion.decodeInput(type, getRequired(values, field)));
+        writer.setValue(column, decodeColumn(values, column));
       }
-      return writer.finish();
+      int length = writer.finish();
+      if (isDelete) {
+        writer.getBuffer()[RowHeader.FLAGS_OFFSET] |= RowHeader.TOMBSTONE_FLAG;
+      }
+      return length;
     } catch (GenlockException e) {
       throw e.withContext("field " + field);
     }
@@ -97,6 +130,16 @@ public final class SourceRowEncoder {
     byte[] key = encodeKey(values);
     int length = encodeRow(values, defaultCreatedTimeMicros);
     block.append(tableId, key, 0, key.length, getOutput(), 0, length);
+  }
+
+  /** A key field of another grouping has the spellings of a key. */
+  private @Nullable Object decodeColumn(
+      Map<String, ? extends @Nullable Object> values, int column) {
+    ValueType type = source.columns().get(column).type();
+    Object value = getRequired(values, source.columns().get(column).name());
+    return value != null && column >= firstKeyColumn
+        ? ValueText.convertValue(type, value)
+        : ValueCoercion.decodeInput(type, value);
   }
 
   private static @Nullable Object getRequired(

@@ -80,6 +80,20 @@ public final class StreamOrigin {
     return result;
   }
 
+  /**
+   * Returns a copy of {@code target}, a row from a {@link RowWriter}, with the origin of {@code
+   * row}.
+   */
+  static byte[] copyOrigin(byte[] row, int offset, int length, byte[] target, int targetLength) {
+    return markRow(
+        target,
+        targetLength,
+        getOrderMicros(row, offset, length),
+        getTieValue(row, offset, length),
+        getRecordOffset(row, offset),
+        getPartitionTag(row, offset));
+  }
+
   public static boolean isPresent(byte[] row, int offset) {
     return (row[offset + RowHeader.FLAGS_OFFSET] & RowHeader.STREAM_FLAG) != 0;
   }

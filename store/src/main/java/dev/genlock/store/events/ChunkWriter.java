@@ -55,8 +55,8 @@ final class ChunkWriter {
 
   /**
    * Returns whether the newly opened {@code source} has an event with {@code identity}, and writes
-   * a copy in which {@code event}, or nothing if it is null, has that identity. It encodes only that
-   * event and the next.
+   * a copy in which {@code event}, or nothing if it is null, has that identity. It encodes only
+   * that event and the next.
    */
   boolean writeChange(ChunkReader source, EventIdentity identity, @Nullable StoredEvent event) {
     begin();

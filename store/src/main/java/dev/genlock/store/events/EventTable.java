@@ -45,14 +45,26 @@ public final class EventTable implements SourceTable {
 
   @Override
   public void put(
-      long hash, byte[] key, int keyOffset, int keyLength, byte[] row, int rowOffset, int rowLength) {
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
     writtenEvent.setEvent(key, keyOffset, keyLength, row, rowOffset, rowLength);
     changeEvent(key, keyOffset, keyLength, writtenEvent);
   }
 
   @Override
   public void putUnshared(
-      long hash, byte[] key, int keyOffset, int keyLength, byte[] row, int rowOffset, int rowLength) {
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
     put(hash, key, keyOffset, keyLength, row, rowOffset, rowLength);
   }
 

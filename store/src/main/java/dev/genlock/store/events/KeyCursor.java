@@ -19,7 +19,9 @@ final class KeyCursor implements EventRows {
   /** Events that do not precede this are skipped. */
   private @Nullable EventIdentity end;
 
-  /** Selects {@code largeKey}, or the chunk in {@link #reader} if that is null. A seek must follow. */
+  /**
+   * Selects {@code largeKey}, or the chunk in {@link #reader} if that is null. A seek must follow.
+   */
   void selectKey(@Nullable LargeKey largeKey) {
     key = largeKey;
     hasLostChunk = false;

@@ -4,7 +4,9 @@ import dev.genlock.aggregate.SummaryWriter;
 import dev.genlock.aggregate.ViewSummary;
 import dev.genlock.transform.ViewTransform;
 
-/** The summary of one view for one large key, which is built from its newest event to its oldest. */
+/**
+ * The summary of one view for one large key, which is built from its newest event to its oldest.
+ */
 final class KeySummary {
   final LargeKey key;
   final ViewTransform view;

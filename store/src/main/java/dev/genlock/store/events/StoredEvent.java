@@ -52,7 +52,8 @@ final class StoredEvent implements EventRows.Row {
 
   /** Returns a negative number, zero or a positive number as this is older, equal or newer. */
   int compareTo(EventIdentity identity) {
-    return -Integer.signum(identity.compareTo(getTimeMicros(), bytes, getIdOffset(), getIdLength()));
+    return -Integer.signum(
+        identity.compareTo(getTimeMicros(), bytes, getIdOffset(), getIdLength()));
   }
 
   EventIdentity copyIdentity() {

@@ -18,7 +18,26 @@ public record Lease(
     long readerDeadlineNanos,
     long anchorNanos,
     long anchorClusterTimeMicros,
-    long requestSuspendedNanos) {
+    long requestSuspendedNanos,
+    Watermarks watermarks) {
+  /** Creates a lease without watermarks. */
+  public Lease(
+      long epoch,
+      long deadlineNanos,
+      long readerDeadlineNanos,
+      long anchorNanos,
+      long anchorClusterTimeMicros,
+      long requestSuspendedNanos) {
+    this(
+        epoch,
+        deadlineNanos,
+        readerDeadlineNanos,
+        anchorNanos,
+        anchorClusterTimeMicros,
+        requestSuspendedNanos,
+        Watermarks.EMPTY);
+  }
+
   public boolean isValid(long leaseNowNanos) {
     return deadlineNanos - leaseNowNanos > 0;
   }
@@ -43,7 +62,19 @@ public record Lease(
         readerDeadlineNanos,
         anchorNanos,
         anchorClusterTimeMicros,
-        suspendedNanos);
+        suspendedNanos,
+        watermarks);
+  }
+
+  Lease withWatermarks(Watermarks newWatermarks) {
+    return new Lease(
+        epoch,
+        deadlineNanos,
+        readerDeadlineNanos,
+        anchorNanos,
+        anchorClusterTimeMicros,
+        requestSuspendedNanos,
+        newWatermarks);
   }
 
   /**
@@ -73,7 +104,8 @@ public record Lease(
             readerDeadlineNanos,
             nowNanos,
             clusterTimeMicros,
-            requestSuspendedNanos)
+            requestSuspendedNanos,
+            watermarks)
         .extendReading(sentNanos);
   }
 
@@ -84,7 +116,8 @@ public record Lease(
         getLater(readerDeadlineNanos, sentNanos + LeaseTimes.READER_LEASE_NANOS),
         anchorNanos,
         anchorClusterTimeMicros,
-        requestSuspendedNanos);
+        requestSuspendedNanos,
+        watermarks);
   }
 
   private static long getLater(long firstNanos, long secondNanos) {

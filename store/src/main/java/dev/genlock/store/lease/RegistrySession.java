@@ -52,7 +52,6 @@ public final class RegistrySession {
   private final WitnessGrants witnessGrants = new WitnessGrants();
   private volatile ClusterImage image = ClusterImage.EMPTY;
   private volatile RegistryPosition position = RegistryPosition.NONE;
-  private volatile Watermarks watermarks = Watermarks.EMPTY;
   private final SavedLayout savedLayout = new SavedLayout(() -> image.epoch());
   private @Nullable HistoryCheck historyCheck;
   private boolean hasGrantSinceHistoryCheck;
@@ -167,11 +166,6 @@ public final class RegistrySession {
   /** Thread-safe, and never behind {@link #getImage}. */
   public RegistryPosition getPosition() {
     return position;
-  }
-
-  /** Thread-safe, and never behind {@link #getImage}. */
-  public Watermarks getWatermarks() {
-    return watermarks;
   }
 
   public SavedLayout getSavedLayout() {
@@ -381,11 +375,11 @@ public final class RegistrySession {
       position = new RegistryPosition(grant.timelineId(), grant.epoch(), grant.clusterTimeMicros());
     }
     hasGrantSinceHistoryCheck = true;
-    watermarks = watermarks.selectNewer(grant);
     ClusterImage previous = image;
     image = granted.image();
     lease =
         lease
+            .withWatermarks(lease.watermarks().selectNewer(grant))
             .renew(
                 image.epoch(),
                 sendTime.leaseNanos,

@@ -67,6 +67,7 @@ public final class Materializer {
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
   private final RoundScheduler rounds;
+  private final ReplicaSummaries summaries;
   private int unsavedLayoutCount;
   private long nextReportNanos;
   private long earliestReportNanos;
@@ -89,6 +90,7 @@ public final class Materializer {
     this.entryBudget = entryBudget;
     generations = new GenerationIndex(loop, compiler, this::handleImageChange);
     node = new NodeContext(loop, limits, generations, workers, memory, session::hasLease);
+    summaries = new ReplicaSummaries(loop, replicas, generations);
     reporter = new WorkReporter(session, replicas, node);
     rounds =
         new RoundScheduler(
@@ -162,6 +164,7 @@ public final class Materializer {
       schedule(writer);
     }
     reporter.tick(writers.values());
+    summaries.update(session.getClusterTimeMicros());
   }
 
   /**
@@ -247,7 +250,9 @@ public final class Materializer {
     List<CompletedBackfill> completed = new ArrayList<>();
     for (GenerationIndex.View view : generations.getViews()) {
       ViewGeneration generation = view.generation;
-      if (view.stopping || generation.state() != GenerationState.BACKFILLING) {
+      if (view.stopping
+          || generation.state() != GenerationState.BACKFILLING
+          || !summaries.isSummarized(view, session.getClusterTimeMicros())) {
         continue;
       }
       List<Integer> shardIds =

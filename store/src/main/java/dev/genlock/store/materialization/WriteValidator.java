@@ -49,6 +49,7 @@ final class WriteValidator {
       }
       source.keyCodec().validate(block, rows.getKeyOffset(), rows.getKeyLength());
       validateRow(source, rows, write.kind());
+      EventValidator.checkRow(source, rows, write.kind());
       checkTime(
           source,
           "event time",

@@ -38,7 +38,7 @@ final class ProjectorCache {
       int viewId, ViewTransform transform, byte[] request, int offset, int wordCount) {
     byte[] mask = Arrays.copyOfRange(request, offset, offset + wordCount * Long.BYTES);
     BitSet features = BitSet.valueOf(ByteBuffer.wrap(mask));
-    int featureCount = transform.getOutputLayout().getColumnCount();
+    int featureCount = transform.getFeatureCount();
     if (wordCount == 0) {
       features.set(0, featureCount);
     }

@@ -2,6 +2,7 @@ package dev.genlock.store.serving;
 
 import static dev.genlock.protocol.serving.ReadFrames.REPLY_HEADER_BYTES;
 
+import dev.genlock.aggregate.ViewReader;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
@@ -43,6 +44,7 @@ final class ReadExecutor {
   private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
   private final boolean[] hasUnreadableRow = new boolean[ReadPlanner.MAX_REQUEST_COUNT];
   private final RowProjection projection = new RowProjection(planner.lookups);
+  private final AggregateProjection aggregates;
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
   private boolean hasSkippedRow;
 
@@ -57,6 +59,7 @@ final class ReadExecutor {
     this.replyBudget = replyBudget;
     this.metrics = metrics;
     memoryReader = memory.registerReader();
+    aggregates = new AggregateProjection(loop, planner);
   }
 
   /**
@@ -73,6 +76,7 @@ final class ReadExecutor {
     memoryReader.enter();
     try {
       pendingCheck.run();
+      aggregates.beginBatch(view.getLease());
       copyRows(buffer);
     } finally {
       memoryReader.exit();
@@ -103,7 +107,14 @@ final class ReadExecutor {
         sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
       } else if (hasUnreadableRow[i]) {
         metrics.incompleteReads.increment();
-        sendError(view, planner.requestIds[i], ErrorCode.UNAVAILABLE, sink);
+        String cause =
+            aggregates.findRefusal(i == 0 ? 0 : planner.lookupEnds[i - 1], planner.lookupEnds[i]);
+        sendError(
+            view,
+            planner.requestIds[i],
+            ErrorCode.UNAVAILABLE,
+            cause != null ? cause : describeError(ErrorCode.UNAVAILABLE),
+            sink);
       } else if (replyEnds[i] > MAX_OUTPUT_BYTES) {
         // A request that shared the limit with others may fit when it is retried.
         sendError(
@@ -204,7 +215,9 @@ final class ReadExecutor {
     int keyOffset = planner.keyOffsets[lookup];
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
     int rowLength = planner.lookups.findRow(lookup, buffer, keyOffset, keyLength);
-    if (rowLength < 0) {
+    if (planner.projectors[lookup].findAggregateSelection() != null) {
+      return copyAggregates(buffer, lookup, rowLength, outputOffset);
+    } else if (rowLength < 0) {
       return 0;
     }
     while (true) {
@@ -218,9 +231,24 @@ final class ReadExecutor {
     }
   }
 
+  private int copyAggregates(byte[] buffer, int lookup, int recordLength, int outputOffset) {
+    ViewReader reader = aggregates.readRow(buffer, lookup, recordLength);
+    if (reader == null) {
+      return ViewProjector.UNREADABLE_ROW;
+    }
+    reserveOutput(outputOffset + reader.getRowLength());
+    System.arraycopy(reader.getRow(), 0, output, outputOffset, reader.getRowLength());
+    return reader.getRowLength();
+  }
+
   void sendError(ServingView view, int requestId, ErrorCode code, ReplySink sink) {
+    sendError(view, requestId, code, describeError(code), sink);
+  }
+
+  private void sendError(
+      ServingView view, int requestId, ErrorCode code, String message, ReplySink sink) {
     metrics.recordRefusal(code);
-    byte[] text = describeError(code).getBytes(StandardCharsets.UTF_8);
+    byte[] text = message.getBytes(StandardCharsets.UTF_8);
     byte[] frame = new byte[REPLY_HEADER_BYTES + text.length];
     putHeader(frame, 0, requestId, (byte) code.getWireNumber(), view.getLease().epoch());
     System.arraycopy(text, 0, frame, REPLY_HEADER_BYTES, text.length);

@@ -48,7 +48,7 @@ final class ReadPlanner {
   boolean[] skipped = new boolean[0];
   private long[] hashes = new long[0];
   int[] keyOffsets = new int[0];
-  private ShardState[] shardStates = new ShardState[0];
+  ShardState[] shardStates = new ShardState[0];
   ViewProjector[] projectors = new ViewProjector[0];
   int[] sourceIds = new int[0];
   private int[] viewIds = new int[0];
@@ -179,7 +179,7 @@ final class ReadPlanner {
   Plan checkRequest(int requestIndex, boolean checkPending) {
     boolean skips = skipsPending[requestIndex];
     boolean lacksView = false;
-    lookups.setLoadsDataVersions(listsDataVersions[requestIndex]);
+    boolean listsVersions = listsDataVersions[requestIndex];
     blockedShards.clear();
     for (int i = requestIndex == 0 ? 0 : lookupEnds[requestIndex - 1];
         i < lookupEnds[requestIndex];
@@ -188,6 +188,7 @@ final class ReadPlanner {
       PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
       boolean isPending = pending.contains(sourceIds[i], hashes[i]);
       skipped[i] = isPending;
+      lookups.setLoadsDataVersions(listsVersions || projectors[i].findAggregateSelection() != null);
       boolean isComplete =
           lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i]);
       lacksView |= !isComplete;

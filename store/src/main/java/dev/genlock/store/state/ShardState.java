@@ -1,12 +1,12 @@
 package dev.genlock.store.state;
 
-import dev.genlock.store.events.LargeKeyIndex;
-import dev.genlock.store.events.EventTable;
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.archive.RowArchive;
+import dev.genlock.store.events.EventTable;
+import dev.genlock.store.events.LargeKeyIndex;
 import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.Table;
@@ -298,7 +298,8 @@ public final class ShardState {
         || !EventKey.isEventKey(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())) {
       return rows;
     }
-    EventTable events = new EventTable(rows, memory.createSourceTable(random.nextLong()), largeKeys);
+    EventTable events =
+        new EventTable(rows, memory.createSourceTable(random.nextLong()), largeKeys);
     if (isStaged) {
       table.stagedRows = events;
     } else {

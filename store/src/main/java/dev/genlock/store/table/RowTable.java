@@ -4,7 +4,6 @@ import static dev.genlock.store.table.AddressSpace.MEMORY;
 
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowTrailer;
 import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.Objects;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowTable implements SourceTable {
   /** Has room for the encoding of the largest row in a chunk of events. */
   public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE / 4 * 5;
-
 
   private static final int VISIT_BYTES_PER_ROW = 4;
   private static final long MIN_FREE_BYTES_TO_COMPACT = 64 << 10;

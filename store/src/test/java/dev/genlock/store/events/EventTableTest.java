@@ -116,7 +116,7 @@ class EventTableTest {
     }
     // The first keys get most events, in ascending, descending and random order of time.
     int entity = random.nextInt(1 + random.nextInt(12));
-    long timeMicros = entity < 2 ? (1L - 2 * entity) * usedKeys.size() : random.nextInt(50);
+    long timeMicros = entity < 2 ? (1 - 2L * entity) * usedKeys.size() : random.nextInt(50);
     Object id = entity % 2 == 0 ? (Object) random.nextLong(-9, 9) : "x".repeat(random.nextInt(20));
     byte[] key = EventKey.encode(KeyCodec.encodeInt64(entity), timeMicros, id);
     usedKeys.add(key);

@@ -1,0 +1,76 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.events.EventTable;
+import dev.genlock.store.events.SummaryMaintainer;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.ShardView;
+import dev.genlock.transform.ViewTransform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Tells the {@link SummaryMaintainer} of a loop which views its replicas have completed. */
+final class ReplicaSummaries {
+  private final ReplicaSet replicas;
+  private final GenerationIndex generations;
+  private final SummaryMaintainer maintainer;
+
+  ReplicaSummaries(EventLoop loop, ReplicaSet replicas, GenerationIndex generations) {
+    this.replicas = replicas;
+    this.generations = generations;
+    maintainer = new SummaryMaintainer(loop, Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  void update(long clusterTimeMicros) {
+    maintainer.update(this::listTables, clusterTimeMicros);
+  }
+
+  /** Returns whether every key of the replicas that have completed {@code view} can be read. */
+  boolean isSummarized(GenerationIndex.View view, long clusterTimeMicros) {
+    if (!view.generation.definition().isAggregate()) {
+      return true;
+    }
+    update(clusterTimeMicros);
+    return !maintainer.isBuilding(view.transform);
+  }
+
+  /** Returns whether a key that is too large to scan still waits for a summary. */
+  boolean isBuilding(long clusterTimeMicros) {
+    update(clusterTimeMicros);
+    return maintainer.isBuilding(null);
+  }
+
+  private void listTables(BiConsumer<EventTable, List<ViewTransform>> consumer) {
+    for (ShardReplica replica : replicas.getAll()) {
+      ShardState state = replica.getState();
+      if (state.getLargeKeys().isEmpty()) {
+        continue;
+      }
+      for (ShardTable table : state.getSources()) {
+        if (table.getRows() instanceof EventTable served) {
+          consumer.accept(served, listCompleteViews(state, table));
+        }
+        if (table.findStagedRows() instanceof EventTable staged) {
+          consumer.accept(staged, listCompleteViews(state, table));
+        }
+      }
+    }
+  }
+
+  private List<ViewTransform> listCompleteViews(ShardState state, ShardTable table) {
+    List<ViewTransform> transforms = new ArrayList<>();
+    for (ShardView shardView : table.getViews()) {
+      GenerationIndex.View view = generations.findView(shardView.getId());
+      if (view != null
+          && view.transform != null
+          && state.isViewComplete(shardView.getId(), view.generation.backfillEpoch())) {
+        transforms.add(view.transform);
+      }
+    }
+    return transforms;
+  }
+}
