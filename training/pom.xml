@@ -14,13 +14,13 @@
   <description>Point-in-time training sets.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-ingest</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-ingest</allowed.modules>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>
-      <artifactId>genlock-transform</artifactId>
+      <artifactId>genlock-aggregate</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.genlock</groupId>

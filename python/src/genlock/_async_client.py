@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Mapping, Sequence
 from datetime import datetime
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 import pandas as pd
 
@@ -282,12 +282,15 @@ class AsyncClient:
         *,
         until: datetime | None,
         reason: str,
+        since: datetime | Literal["beginning"] | None = None,
         dry_run: bool = False,
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> int:
         options = ChangeOptions(dry_run, idempotency_key, timeout)
-        return await _rollouts.declare_complete(self._connection, sources, until, reason, options)
+        return await _rollouts.declare_complete(
+            self._connection, sources, since, until, reason, options
+        )
 
     async def cancel_reshard(self, keyspace_id: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
         if not isinstance(keyspace_id, int) or not 0 <= keyspace_id < 2**31:

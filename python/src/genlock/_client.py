@@ -3,7 +3,7 @@
 import os
 from collections.abc import Coroutine, Mapping, Sequence
 from datetime import datetime
-from typing import Any, Self, TypeVar, cast
+from typing import Any, Literal, Self, TypeVar, cast
 
 from genlock._async_client import (
     DEFAULT_READ_TIMEOUT,
@@ -342,6 +342,7 @@ class Client:
         *,
         until: datetime | None,
         reason: str,
+        since: datetime | Literal["beginning"] | None = None,
         dry_run: bool = False,
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
@@ -352,11 +353,13 @@ class Client:
             sources: Each as ``name@N``.
             until: None for the present.
             reason: How this is known. The history records it.
+            since: For an event source, also states that it has every event from then on.
         """
         return _run_coroutine(
             self._client.declare_source_complete(
                 sources,
                 until=until,
+                since=since,
                 reason=reason,
                 dry_run=dry_run,
                 idempotency_key=idempotency_key,

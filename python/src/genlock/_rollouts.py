@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 from genlock._connection import Connection
 from genlock._errors import GenlockError, add_retry_advice, create_argument_error
@@ -130,14 +130,20 @@ async def change_routes(
 async def declare_complete(
     connection: Connection,
     sources: str | Sequence[str],
+    since: datetime | Literal["beginning"] | None,
     until: datetime | None,
     reason: str,
     options: ChangeOptions,
 ) -> int:
     if until is not None and (not isinstance(until, datetime) or until.tzinfo is None):
         raise create_argument_error(f"until is {until!r:.80}; expected a datetime with a time zone")
+    if since not in (None, "beginning") and (not isinstance(since, datetime) or not since.tzinfo):
+        raise create_argument_error(
+            f"since is {since!r:.80}; expected a datetime with a time zone, or 'beginning'"
+        )
     body = {
         "sources": [sources] if isinstance(sources, str) else list(sources),
+        "since": since.isoformat() if isinstance(since, datetime) else since,
         "until": "now" if until is None else until.isoformat(),
         "reason": reason,
     }

@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 import warnings
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from importlib import metadata
 from pathlib import Path
 from typing import Literal, TypeAlias
@@ -37,6 +38,7 @@ def build_training_set(
     corrections: Mapping[str, _Path | Sequence[_Path]] | None = None,
     time_column: str = "event_time",
     created_time_columns: Mapping[str, str] | None = None,
+    complete_since: Mapping[str, datetime | str] | None = None,
     null_values: str | Sequence[str] = (),
     epoch_unit: Literal["s", "ms", "us", "ns"] | None = None,
     quoting: Literal["standard", "none"] | None = None,
@@ -57,6 +59,8 @@ def build_training_set(
             ``overwrite``. Each needs a created time.
         created_time_columns: By source, the column that says when each row was written. Default:
             ``_created_time``, if the history has it.
+        complete_since: By event source, the time from which its history has every event, or
+            ``"beginning"``. Default: its oldest event. An earlier window is INCOMPLETE.
         null_values: The CSV cell or cells that mean null, besides an empty one.
         epoch_unit: The unit of timestamps that are numbers since 1970. Default: refuse them.
         quoting: Whether a double quote encloses a CSV cell. Default: it does, but a quoted cell
@@ -96,6 +100,9 @@ def build_training_set(
             arguments += [f"--correction={source}={pattern}" for pattern in _list_patterns(files)]
         for source, column in (created_time_columns or {}).items():
             arguments.append(f"--created-time-column={source}={column}")
+        for source, since in (complete_since or {}).items():
+            text = since.isoformat() if isinstance(since, datetime) else since
+            arguments.append(f"--complete-since={source}={text}")
         null_texts = [null_values] if isinstance(null_values, str) else null_values
         arguments += [f"--null-value={text}" for text in null_texts]
         arguments += [f"--epoch-unit={epoch_unit}"] if epoch_unit else []

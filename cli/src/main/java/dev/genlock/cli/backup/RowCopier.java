@@ -4,6 +4,7 @@ import dev.genlock.cli.command.RowProgressBar;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * Copies source rows into a backup, all from one data version. Shards switch versions one by one,
- * so the generations of a source are copied again if a switch overlaps their scans.
+ * so the generations and groupings of a source are copied again if a switch overlaps their scans.
  */
 final class RowCopier {
   private static final int MAX_ATTEMPT_COUNT = 3;
@@ -43,7 +44,7 @@ final class RowCopier {
         tables.stream()
             .collect(
                 Collectors.groupingBy(
-                    table -> GenerationName.parse(table.name()).name(),
+                    table -> Names.removeGroupingSuffix(GenerationName.parse(table.name()).name()),
                     LinkedHashMap::new,
                     Collectors.toList()));
     List<BackupIndex.Source> sources = new ArrayList<>();

@@ -4,17 +4,16 @@ import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.TimeArguments;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.load.ClusterLoadTarget;
 import dev.genlock.ingest.load.FileLoader;
 import dev.genlock.ingest.load.LoadMode;
 import dev.genlock.ingest.load.LoadProgress;
 import dev.genlock.ingest.load.LoadRequest;
 import dev.genlock.ingest.load.LoadResult;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +69,12 @@ public final class LoadCommand implements Callable<Integer> {
   private @Nullable String asOf;
 
   @Option(
+      names = "--complete-since",
+      paramLabel = "TIME|beginning",
+      description = "For an event source: the files hold every event from then to --as-of.")
+  private @Nullable String completeSince;
+
+  @Option(
       names = "--revision",
       paramLabel = "REVISION",
       description = "Required if the source declares one.")
@@ -93,10 +98,11 @@ public final class LoadCommand implements Callable<Integer> {
             patterns,
             mode,
             expectedRowCount,
-            parseAsOf(),
+            TimeArguments.parseTime("--as-of", asOf),
             maxDeleteFraction,
             createdTimeColumn,
-            fileOptions.toFileOptions());
+            fileOptions.toFileOptions(),
+            TimeArguments.parseCompleteSince(completeSince));
     LoadResult result;
     try (GenlockClient client = gatewayOptions.connectToStores();
         LoadProgressBar bar = new LoadProgressBar()) {
@@ -113,14 +119,6 @@ public final class LoadCommand implements Callable<Integer> {
         mode == LoadMode.MERGE ? " To serve a snapshot as it is, use --mode replace." : "");
     output.printResult(result, () -> formatResult(generation, result));
     return ExitCodes.SUCCESS;
-  }
-
-  private @Nullable Instant parseAsOf() {
-    try {
-      return asOf == null ? null : Timestamps.toInstant(Timestamps.parseMicros(asOf));
-    } catch (GenlockException e) {
-      throw e.withContext("--as-of");
-    }
   }
 
   private String formatResult(GenerationName generation, LoadResult result) {

@@ -11,7 +11,6 @@ import dev.genlock.protocol.admin.DataVersionsReply;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -121,6 +120,9 @@ public final class SourceCommand {
       description =
           "State that no update is missing up to a time, so that the gate accepts earlier gaps.")
   static final class DeclareComplete extends ChangeCommand {
+    private record Body(
+        List<String> sources, String until, String reason, @Nullable String since) {}
+
     @Parameters(paramLabel = "SOURCE@N", arity = "1..*", description = "The source generations.")
     private List<String> sources;
 
@@ -130,6 +132,12 @@ public final class SourceCommand {
         required = true,
         description = "An RFC 3339 time that is not in the future, or 'now'.")
     private String until;
+
+    @Option(
+        names = "--since",
+        paramLabel = "TIME|beginning",
+        description = "For an event source: also state that it has every event from then on.")
+    private @Nullable String since;
 
     @Option(
         names = "--reason",
@@ -142,7 +150,7 @@ public final class SourceCommand {
     protected void execute() {
       runChange(
           "/v1/sources/declare-complete",
-          Map.of("sources", sources, "until", until, "reason", reason),
+          new Body(sources, until, reason, since),
           "declare %s complete until %s".formatted(String.join(", ", sources), until));
     }
   }

@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.StatusReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,6 +61,17 @@ final class StatusReport {
               .filter(StatusReply.Writer::open)
               .map(StatusReply.Writer::name)
               .collect(Collectors.joining(",")));
+      StatusReply.Events events = source.events();
+      if (events != null) {
+        notes.add(
+            events.completeSince() == null
+                ? name + ": every window is INCOMPLETE until its first write"
+                : "%s: complete since %s, watermark %s"
+                    .formatted(
+                        name,
+                        events.completeSince(),
+                        Objects.toString(events.watermark(), "none")));
+      }
       source.problems().forEach(problem -> notes.add(name + ": " + problem));
       source
           .gaps()

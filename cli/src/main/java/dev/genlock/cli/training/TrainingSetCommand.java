@@ -7,6 +7,7 @@ import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
+import dev.genlock.cli.command.TimeArguments;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.FeatureStatus;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -96,6 +98,13 @@ public final class TrainingSetCommand implements Callable<Integer> {
       description = "When each history row was written. Default: _created_time, if present.")
   private List<String> createdTimeColumns = new ArrayList<>();
 
+  @Option(
+      names = "--complete-since",
+      paramLabel = "SOURCE@N=TIME|beginning",
+      description =
+          "From when the history of an event source has every event. Default: its oldest event.")
+  private List<String> completeSinceTimes = new ArrayList<>();
+
   @Override
   public Integer call() {
     String stem =
@@ -123,29 +132,39 @@ public final class TrainingSetCommand implements Callable<Integer> {
     Map<GenerationName, List<String>> correctionPatterns =
         parseAssignments("--correction", corrections);
     correctionPatterns.keySet().forEach(source -> patterns.putIfAbsent(source, List.of()));
-    Map<GenerationName, List<String>> columns =
-        parseAssignments("--created-time-column", createdTimeColumns);
-    columns.forEach(
-        (source, names) -> {
-          if (!patterns.containsKey(source) || names.size() > 1) {
-            throw invalidArgument(
-                "--created-time-column %s=%s: expected one column of one of %s"
-                    .formatted(source, String.join(",", names), patterns.keySet()));
-          }
-        });
+    Map<GenerationName, String> columns =
+        parseSingleValues("--created-time-column", "column", createdTimeColumns, patterns.keySet());
+    Map<GenerationName, String> sinceTimes =
+        parseSingleValues("--complete-since", "time", completeSinceTimes, patterns.keySet());
     Map<GenerationName, TrainingSetRequest.History> histories = new LinkedHashMap<>();
     patterns.forEach(
         (source, files) -> {
-          List<String> names = columns.get(source);
           histories.put(
               source,
               new TrainingSetRequest.History(
                   files,
                   snapshotsBySource.getOrDefault(source, List.of()),
                   correctionPatterns.getOrDefault(source, List.of()),
-                  names == null ? null : names.getFirst()));
+                  columns.get(source),
+                  TimeArguments.parseCompleteSince(sinceTimes.get(source))));
         });
     return histories;
+  }
+
+  private static Map<GenerationName, String> parseSingleValues(
+      String option, String noun, List<String> arguments, Set<GenerationName> sources) {
+    Map<GenerationName, String> values = new LinkedHashMap<>();
+    parseAssignments(option, arguments)
+        .forEach(
+            (source, texts) -> {
+              if (!sources.contains(source) || texts.size() > 1) {
+                throw invalidArgument(
+                    "%s %s=%s: expected one %s of one of %s"
+                        .formatted(option, source, String.join(",", texts), noun, sources));
+              }
+              values.put(source, texts.getFirst());
+            });
+    return values;
   }
 
   private Map<GenerationName, List<TrainingSetRequest.Snapshot>> parseSnapshots() {

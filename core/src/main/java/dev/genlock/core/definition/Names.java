@@ -60,6 +60,16 @@ public final class Names {
     return index < 0 ? name : name.substring(0, index);
   }
 
+  /** Refuses the name of one grouping, because a change concerns all those of an event source. */
+  public static void checkWholeSource(String name) {
+    String sourceName = removeGroupingSuffix(name);
+    if (!sourceName.equals(name)) {
+      throw invalidArgument(
+          "%s names one grouping; expected the event source %s"
+              .formatted(formatValue(name), formatValue(sourceName)));
+    }
+  }
+
   /** Checks the name of a key, column, feature or alias. */
   public static void checkFieldName(String description, @Nullable String name) {
     if (!isValid(name, false)) {

@@ -1,8 +1,12 @@
 package dev.genlock.core.image;
 
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.row.Timestamps;
 import java.time.Instant;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The period in which one data version of a grouping has every event. It is a statement about the
@@ -27,6 +31,28 @@ public record Watermark(int tableId, long completeSinceMicros, long watermarkMic
   /** Returns a request's time as a value of {@code completeSinceMicros}. */
   public static long toCompleteSinceMicros(Instant time) {
     return time.isAfter(BEGINNING) ? Timestamps.toMicros(time) : Long.MIN_VALUE;
+  }
+
+  /**
+   * Checks any statement that {@code source} has every event from {@code since} to {@code until}.
+   */
+  public static void checkCompleteSince(
+      SourceDefinition source, String field, @Nullable Instant since, @Nullable Instant until) {
+    if (since == null) {
+      return;
+    }
+    if (!source.isEventSource()) {
+      throw invalidArgument(
+          "%s applies only to event sources, and %s has no event_id"
+              .formatted(field, source.name()));
+    }
+    if (until == null) {
+      throw invalidArgument(field + " needs an as-of time, because the load has no rows");
+    }
+    if (since.isAfter(until)) {
+      throw invalidArgument(
+          "%s is %s, which is after the period's end, %s".formatted(field, since, until));
+    }
   }
 
   public static String formatCompleteSince(long micros) {

@@ -67,7 +67,8 @@ public final class AdminRoutes {
       @Nullable Double minCoverage,
       @Nullable List<JsonNode> manifests) {}
 
-  private record DeclarationBody(List<String> sources, String until, String reason) {}
+  private record DeclarationBody(
+      List<String> sources, String until, String reason, @Nullable String since) {}
 
   private interface GenerationChange {
     AdminRequest<?> create(String name, int generation, boolean force);
@@ -335,7 +336,8 @@ public final class AdminRoutes {
     return new AdminRequest.DeclareComplete(
         requireField("sources", body.sources()),
         until.equals("now") ? null : SourceRoutes.parseTime("until", until),
-        requireField("reason", body.reason()));
+        requireField("reason", body.reason()),
+        SourceRoutes.parseCompleteSince("since", body.since()));
   }
 
   private static AdminRequest<?> parseStatus(ApiRequest request) {

@@ -26,7 +26,8 @@ public final class DataVersionRoutes {
       Long rowCount,
       long byteCount,
       @Nullable Double maxDeleteFraction,
-      @Nullable List<String> files) {}
+      @Nullable List<String> files,
+      @Nullable String completeSince) {}
 
   private record SealBody(Long rowCount, boolean detach) {}
 
@@ -71,14 +72,17 @@ public final class DataVersionRoutes {
     client.openWriter(source.name(), source.number(), body.revision());
     return client.callAdmin(
         new AdminRequest.BeginReplace(
-            source.name(),
-            source.number(),
-            SourceRoutes.parseTime("as_of", body.asOf()),
-            SourceRoutes.parseTime("newest_event_time", body.newestEventTime()),
-            ApiRequest.requireField("row_count", body.rowCount()),
-            body.byteCount(),
-            body.maxDeleteFraction(),
-            ApiRequest.requireField("files", Objects.requireNonNullElse(body.files(), List.of()))),
+                source.name(),
+                source.number(),
+                SourceRoutes.parseTime("as_of", body.asOf()),
+                SourceRoutes.parseTime("newest_event_time", body.newestEventTime()),
+                ApiRequest.requireField("row_count", body.rowCount()),
+                body.byteCount(),
+                body.maxDeleteFraction(),
+                ApiRequest.requireField(
+                    "files", Objects.requireNonNullElse(body.files(), List.of())))
+            .withCompleteSince(
+                SourceRoutes.parseCompleteSince("complete_since", body.completeSince())),
         request.getAdminOptions());
   }
 

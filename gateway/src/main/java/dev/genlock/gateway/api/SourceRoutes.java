@@ -9,6 +9,7 @@ import dev.genlock.client.SourceWriter;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
@@ -61,7 +62,8 @@ public final class SourceRoutes {
       Long expectedRowCount,
       @Nullable String asOf,
       @Nullable String newestEventTime,
-      boolean full) {}
+      boolean full,
+      @Nullable String completeSince) {}
 
   private final GenlockClient client;
   private final WriterCache writers;
@@ -202,8 +204,17 @@ public final class SourceRoutes {
             requireField("expected_row_count", body.expectedRowCount()),
             parseTime("as_of", body.asOf()),
             parseTime("newest_event_time", body.newestEventTime()),
-            body.full()),
+            body.full(),
+            parseCompleteSince("complete_since", body.completeSince())),
         request.getAdminOptions());
+  }
+
+  /** Like {@link #parseTime}, but also accepts {@code beginning}. */
+  static @Nullable Instant parseCompleteSince(String field, @Nullable String text) {
+    return text == null
+        ? null
+        : Watermark.parseCompleteSince(
+            text, time -> Objects.requireNonNull(parseTime(field, time)));
   }
 
   static @Nullable Instant parseTime(String field, @Nullable String text) {

@@ -12,6 +12,7 @@ import dev.genlock.client.KeyBatch;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
@@ -132,6 +133,9 @@ public final class Explainer {
     }
     int featureIndex = view.definition().findFeatureIndex(info.name());
     FeatureDefinition definition = view.definition().features().get(featureIndex);
+    if (view.definition().isAggregate()) {
+      return explainAggregate(view.definition(), definition, status);
+    }
     if (definition.expression() == null && status == FeatureStatus.NULL) {
       return new Explanation(Reason.NULL, "column " + info.name() + " is null", null);
     }
@@ -140,6 +144,28 @@ public final class Explainer {
         Objects.requireNonNullElse(definition.expression(), info.name()),
         status,
         formatInputs(view, featureIndex, inputs, vector.getEventTimeMicros(feature)));
+  }
+
+  /** Explains a status other than STALE. It shows no event. */
+  static Explanation explainAggregate(
+      ViewDefinition view, FeatureDefinition feature, FeatureStatus status) {
+    Map<String, String> fields = feature.toCanonicalAggregation();
+    String window = "the window of " + fields.get("window");
+    return switch (status) {
+      case INCOMPLETE ->
+          new Explanation(
+              Reason.INCOMPLETE,
+              "%s starts before the history of source %s, or overlaps a gap; 'genlock status' shows which"
+                  .formatted(window, Names.removeGroupingSuffix(view.source().name())),
+              null);
+      case NULL -> new Explanation(Reason.NULL, "no event in " + window + " has an input", null);
+      default ->
+          new Explanation(
+              Reason.EXPRESSION_FAILED,
+              "the expression or filter failed on an event in %s, or an input or the result is beyond the limits of %s"
+                  .formatted(window, fields.get("function")),
+              null);
+    };
   }
 
   static Explanation explainExpression(String expression, FeatureStatus status, String inputs) {
@@ -202,8 +228,12 @@ public final class Explainer {
     Duration excess = age.compareTo(limit) > 0 ? age.minus(limit) : Duration.ZERO;
     return new Explanation(
         Reason.TOO_OLD,
-        "the row of %s is too old by %s; max_staleness is %s"
-            .formatted(Timestamps.format(eventMicros), formatAge(excess), Durations.format(limit)),
+        "the %s of %s is too old by %s; max_staleness is %s"
+            .formatted(
+                view.isAggregate() ? "watermark" : "row",
+                Timestamps.format(eventMicros),
+                formatAge(excess),
+                Durations.format(limit)),
         excess.toMillis() / 1e3);
   }
 

@@ -15,6 +15,7 @@ public record Explanation(Reason reason, String message, @Nullable Double excess
     DELETED,
     TOO_OLD,
     NULL,
-    EXPRESSION_FAILED
+    EXPRESSION_FAILED,
+    INCOMPLETE
   }
 }

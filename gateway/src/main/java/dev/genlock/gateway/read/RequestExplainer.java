@@ -86,7 +86,15 @@ final class RequestExplainer {
               "source " + definition.source().name() + " has no row for the key",
               null);
       case STALE -> Explainer.explainAge(definition, input.eventTimeMicros(), nowMicros);
-      default -> new Explanation(Reason.EXPRESSION_FAILED, "its expression failed", null);
+      default ->
+          definition.isAggregate()
+              ? Explainer.explainAggregate(
+                  definition,
+                  definition
+                      .features()
+                      .get(definition.findFeatureIndex(inputFeatures.get(inputIndex).name())),
+                  input.status())
+              : new Explanation(Reason.EXPRESSION_FAILED, "its expression failed", null);
     };
   }
 }

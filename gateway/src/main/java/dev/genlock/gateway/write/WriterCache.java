@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.GenlockException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ public final class WriterCache {
   }
 
   public SourceWriter getWriter(GenerationName source, @Nullable String revision) {
+    Names.checkWholeSource(source.name());
     Key key = new Key(source, revision);
     SourceWriter previous = writers.getIfPresent(key);
     if (previous == null) {

@@ -5,6 +5,7 @@ import dev.genlock.client.ReplaceLoad;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -24,6 +25,7 @@ public final class ClusterLoadTarget implements LoadTarget {
 
   /** Resolves the generation, and refuses a {@code revision} other than the one it declares. */
   public ClusterLoadTarget(GenlockClient client, GenerationName name, @Nullable String revision) {
+    Names.checkWholeSource(name.name());
     this.client = client;
     writer = client.openWriter(name.name(), name.number(), revision);
     source = writer.getSource();

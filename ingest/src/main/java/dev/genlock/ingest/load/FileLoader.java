@@ -6,6 +6,7 @@ import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.LoadProgress.Phase;
@@ -63,6 +64,7 @@ public final class FileLoader {
       BlockEncoder.checkNotFuture("--as-of", Timestamps.toMicros(request.asOf()), loadTimeMicros);
     }
     RowStatistics validated = validateRows();
+    checkCompleteSince(validated);
     return request.mode() == LoadMode.REPLACE ? replaceRows(validated) : mergeRows(validated);
   }
 
@@ -81,7 +83,8 @@ public final class FileLoader {
                 validated.getRowCount(),
                 request.asOf(),
                 findNewestEventTime(validated),
-                false));
+                false,
+                request.completeSince()));
     if (written.tiedRowCount() > 0) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
@@ -105,7 +108,10 @@ public final class FileLoader {
             request.maxDeleteFraction(),
             input.listFileNames());
     try (LoadTarget.StagedVersion version =
-        target.beginReplace(begin.withSampleRows(validated.getSampleRows()))) {
+        target.beginReplace(
+            begin
+                .withSampleRows(validated.getSampleRows())
+                .withCompleteSince(findSnapshotStart(validated)))) {
       WriteResult written =
           writeRows(
               validated, version::writeBlock, "the load is not sealed, and none of it is served");
@@ -119,6 +125,26 @@ public final class FileLoader {
       }
       warnings.addAll(change.warnings());
       return createResult(written, loaded.deletedRowCount(), loaded.version(), change.epoch());
+    }
+  }
+
+  /** A snapshot of an event source holds every event, so by default it starts at its oldest. */
+  private @Nullable Instant findSnapshotStart(RowStatistics rows) {
+    return request.completeSince() == null
+            && source.definition().isEventSource()
+            && rows.getRowCount() > 0
+        ? Timestamps.toInstant(rows.getOldestEventTimeMicros())
+        : request.completeSince();
+  }
+
+  /** Repeats the checks of the seal, which follows the writes. */
+  private void checkCompleteSince(RowStatistics rows) {
+    Instant since = request.completeSince();
+    Instant until = request.asOf() != null ? request.asOf() : findNewestEventTime(rows);
+    if (since != null) {
+      Watermark.checkCompleteSince(source.definition(), "--complete-since", since, until);
+    } else if (source.definition().isEventSource() && request.mode() == LoadMode.MERGE) {
+      warnings.add("without --complete-since, the load completes no window that is INCOMPLETE");
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxDeleteFraction the highest share of the fresh rows that a replace deletes; null for 0.5
  * @param createdTimeColumn the column that orders rows with equal event times, or null for {@code
  *     _created_time} where a file has it
+ * @param completeSince from when the files hold every event of an event source, or null
  */
 public record LoadRequest(
     List<String> patterns,
@@ -22,7 +23,27 @@ public record LoadRequest(
     @Nullable Instant asOf,
     @Nullable Double maxDeleteFraction,
     @Nullable String createdTimeColumn,
-    FileOptions fileOptions) {
+    FileOptions fileOptions,
+    @Nullable Instant completeSince) {
+  public LoadRequest(
+      List<String> patterns,
+      LoadMode mode,
+      @Nullable Long expectedRowCount,
+      @Nullable Instant asOf,
+      @Nullable Double maxDeleteFraction,
+      @Nullable String createdTimeColumn,
+      FileOptions fileOptions) {
+    this(
+        patterns,
+        mode,
+        expectedRowCount,
+        asOf,
+        maxDeleteFraction,
+        createdTimeColumn,
+        fileOptions,
+        null);
+  }
+
   /** Returns a merge with no other options. */
   public static LoadRequest forPatterns(String... patterns) {
     return new LoadRequest(

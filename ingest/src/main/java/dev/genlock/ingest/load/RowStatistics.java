@@ -18,6 +18,7 @@ final class RowStatistics {
   private final AtomicLong rowBytes = new AtomicLong();
   private final AtomicLong checksumSum = new AtomicLong();
   private final AtomicLong newestEventTimeMicros = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicLong oldestEventTimeMicros = new AtomicLong(Long.MAX_VALUE);
   private final Set<Long> sampledKeyHashes = ConcurrentHashMap.newKeySet();
 
   private final RowSampler sampler = new RowSampler();
@@ -25,10 +26,12 @@ final class RowStatistics {
   void addBlock(RowBlockWriter block) {
     byte[] bytes = block.getBuffer();
     long newestMicros = Long.MIN_VALUE;
+    long oldestMicros = Long.MAX_VALUE;
     long byteCount = 0;
     for (RowBlockReader row = new RowBlockReader(bytes, 0, block.size()); row.next(); ) {
-      newestMicros =
-          Math.max(newestMicros, RowHeader.getEventTimeMicros(bytes, row.getRowOffset()));
+      long eventMicros = RowHeader.getEventTimeMicros(bytes, row.getRowOffset());
+      newestMicros = Math.max(newestMicros, eventMicros);
+      oldestMicros = Math.min(oldestMicros, eventMicros);
       byteCount += row.getKeyLength() + row.getRowLength();
       long hash = KeyHash.compute(bytes, row.getKeyOffset(), row.getKeyLength());
       sampler.addRow(hash, row);
@@ -42,6 +45,7 @@ final class RowStatistics {
     rowCount.addAndGet(block.getRowCount());
     rowBytes.addAndGet(byteCount);
     newestEventTimeMicros.accumulateAndGet(newestMicros, Math::max);
+    oldestEventTimeMicros.accumulateAndGet(oldestMicros, Math::min);
   }
 
   long getRowCount() {
@@ -51,6 +55,11 @@ final class RowStatistics {
   /** Returns {@code Long.MIN_VALUE} if there are no rows. */
   long getNewestEventTimeMicros() {
     return newestEventTimeMicros.get();
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if there are no rows. */
+  long getOldestEventTimeMicros() {
+    return oldestEventTimeMicros.get();
   }
 
   long estimateKeyCount() {

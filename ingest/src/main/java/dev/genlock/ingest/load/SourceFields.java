@@ -91,10 +91,14 @@ public final class SourceFields {
         : defaultMicros;
   }
 
+  public boolean isDelete(@Nullable Object[] values) {
+    return values[values.length - 1] instanceof Boolean delete && delete;
+  }
+
   /** Writes {@code values} as a source row or a tombstone, and returns its size. */
   public int encodeRow(
       @Nullable Object[] values, long eventTimeMicros, long createdTimeMicros, RowWriter writer) {
-    if (values[values.length - 1] instanceof Boolean delete && delete) {
+    if (isDelete(values)) {
       return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
     }
     writer.begin(eventTimeMicros, createdTimeMicros);

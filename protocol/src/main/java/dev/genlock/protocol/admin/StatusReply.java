@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.row.FeatureStatus;
@@ -35,6 +36,14 @@ public record StatusReply(
   }
 
   /**
+   * The period in which a grouping has every event.
+   *
+   * @param completeSince a time or {@code beginning}; null if every window is INCOMPLETE
+   * @param watermark the time from which staleness is measured; null before any progress
+   */
+  public record Events(@Nullable String completeSince, @Nullable Instant watermark) {}
+
+  /**
    * A source generation.
    *
    * @param lastProgress the time that every input, or else the snapshot, has reached; null if none
@@ -42,6 +51,7 @@ public record StatusReply(
    * @param dataVersion the served data version
    * @param stagedDataVersion that of a replace load or rollback in progress, or null
    * @param problems why it is incomplete or lagging; empty if it is neither
+   * @param events null unless it is a grouping of an event source
    */
   public record Source(
       String name,
@@ -59,7 +69,8 @@ public record StatusReply(
       @Nullable Instant declaredCompleteUntil,
       List<Input> inputs,
       List<Writer> writers,
-      List<String> problems) {
+      List<String> problems,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Events events) {
     public Source withoutPositions() {
       return new Source(
           name,
@@ -77,7 +88,8 @@ public record StatusReply(
           declaredCompleteUntil,
           inputs,
           writers.stream().map(Writer::withoutPositions).toList(),
-          problems);
+          problems,
+          events);
     }
   }
 

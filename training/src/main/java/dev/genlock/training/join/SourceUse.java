@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.manifest.AcceptedGeneration;
@@ -15,7 +16,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One source generation that a manifest's trained generations read, with its history files.
+ * One source generation, or one grouping of an event source, that a manifest's trained generations
+ * read, with its history files.
  *
  * @param bindingIndexes the views of the manifest that read it
  */
@@ -41,25 +43,44 @@ record SourceUse(
                 .formatted(viewName));
       }
       checkRetention(view.definition(), viewName);
-      GenerationName name = new GenerationName(source.name(), view.sourceNumber());
+      GenerationName name =
+          new GenerationName(Names.removeGroupingSuffix(source.name()), view.sourceNumber());
       TrainingSetRequest.History history = histories.get(name);
       if (history == null) {
         throw invalidArgument(
             "%s needs the history of source %s, but the given sources are %s"
                 .formatted(viewName, name, histories.keySet()));
       }
-      uses.computeIfAbsent(name, _ -> new SourceUse(name, source, history, new ArrayList<>()))
+      checkHistory(name, source, history);
+      uses.computeIfAbsent(
+              new GenerationName(source.name(), name.number()),
+              _ -> new SourceUse(name, source, history, new ArrayList<>()))
           .bindingIndexes()
           .add(index);
     }
     return List.copyOf(uses.values());
   }
 
+  private static void checkHistory(
+      GenerationName name, SourceDefinition source, TrainingSetRequest.History history) {
+    if (source.isEventSource()
+        && !(history.snapshots().isEmpty() && history.correctionPatterns().isEmpty())) {
+      throw invalidArgument(
+          "%s is an event source, which has no --snapshot or --correction; give its events and their retractions as --source"
+              .formatted(name));
+    } else if (!source.isEventSource() && history.completeSince() != null) {
+      throw invalidArgument(
+          "--complete-since applies only to event sources, and %s has no event_id".formatted(name));
+    }
+  }
+
   /** No fingerprint covers the retention, but a cluster has none that removes fresh rows. */
   private static void checkRetention(ViewDefinition view, String viewName) {
     Duration retention = view.source().retention();
     Duration maxStaleness = view.maxStaleness();
-    if (retention != null && (maxStaleness == null || maxStaleness.compareTo(retention) > 0)) {
+    if (!view.isAggregate()
+        && retention != null
+        && (maxStaleness == null || maxStaleness.compareTo(retention) > 0)) {
       throw invalidArgument(
           "retention %s is shorter than max_staleness %s of %s; a manifest cannot be edited"
               .formatted(Durations.format(retention), Durations.format(maxStaleness), viewName));

@@ -3,8 +3,12 @@ package dev.genlock.training.join;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
@@ -19,9 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +51,11 @@ public final class TrainingSetBuilder {
   /** Each of DuckDB's threads holds a row group of the output in memory. */
   private static final int MAX_ROW_GROUP_VALUE_COUNT = 4 << 20;
 
+  /** Returns, for consecutive lookups, the arguments of {@link ViewRows#computeRow}. */
+  private interface RowFinder {
+    List<byte @Nullable []> findRows(int bindingIndex, int firstLookup, int rowCount);
+  }
+
   private final DuckDatabase database;
   private final TrainingSetRequest request;
   private final Manifest manifest;
@@ -56,6 +67,7 @@ public final class TrainingSetBuilder {
   private final List<RequestJoin> requests = new ArrayList<>();
   private final Map<String, RequestJoin.Input> inputsByAlias = new HashMap<>();
   private final List<String> warnings = new ArrayList<>();
+  private final Set<GenerationName> readEventSources = new HashSet<>();
   private long historyRowCount;
 
   private TrainingSetBuilder(DuckDatabase database, TrainingSetRequest request) {
@@ -179,20 +191,20 @@ public final class TrainingSetBuilder {
         keyFields.stream()
             .map(fields -> entities.createKeyEncoder(source.definition().entities(), fields))
             .toList();
-    AsOfIndex index =
-        readHistory(
-            source,
-            keyFields.size() * rowCount,
-            lookup -> keyEncoders.get(lookup / rowCount).apply(lookup % rowCount),
-            lookup -> entities.getTimeMicros(lookup % rowCount));
+    int lookupCount = keyFields.size() * rowCount;
+    IntFunction<byte[]> getKey =
+        lookup -> keyEncoders.get(lookup / rowCount).apply(lookup % rowCount);
+    IntToLongFunction getTimeMicros = lookup -> entities.getTimeMicros(lookup % rowCount);
+    RowFinder finder =
+        source.definition().isEventSource()
+            ? readEvents(source, lookupCount, getKey, getTimeMicros)
+            : readHistory(source, lookupCount, getKey, getTimeMicros);
     for (int bindingIndex : source.bindingIndexes()) {
       int firstLookup =
           keyFields.indexOf(manifest.views().get(bindingIndex).keyFields()) * rowCount;
       ViewRows rows = viewRows.get(bindingIndex);
+      List<byte @Nullable []> sourceRows = finder.findRows(bindingIndex, firstLookup, rowCount);
       if (views.get(bindingIndex).getFeatureNames().isEmpty()) {
-        List<byte @Nullable []> sourceRows = new ArrayList<>(rowCount);
-        IntStream.range(0, rowCount)
-            .forEach(row -> sourceRows.add(index.findRow(firstLookup + row)));
         inputsByAlias.put(
             Objects.requireNonNull(manifest.views().get(bindingIndex).alias()),
             new RequestJoin.Input(rows, sourceRows));
@@ -202,25 +214,68 @@ public final class TrainingSetBuilder {
             .writeTable(
                 database,
                 rowCount,
-                row ->
-                    rows.computeRow(index.findRow(firstLookup + row), entities.getTimeMicros(row)),
+                row -> rows.computeRow(sourceRows.get(row), entities.getTimeMicros(row)),
                 rows::getRow);
       }
     }
   }
 
-  private AsOfIndex readHistory(
+  /** Returns the names of the features that the manifest reads through one binding. */
+  private List<String> listFeatureNames(int bindingIndex) {
+    return manifest.listStoredFeatures().stream()
+        .filter(feature -> manifest.getBindingIndex(feature) == bindingIndex)
+        .map(ManifestFeature::name)
+        .toList();
+  }
+
+  private BitSet selectUsedColumns(SourceUse source) {
+    BitSet usedColumns = new BitSet();
+    for (int index : source.bindingIndexes()) {
+      listFeatureNames(index)
+          .forEach(name -> viewRows.get(index).listSourceColumns(name).forEach(usedColumns::set));
+    }
+    return usedColumns;
+  }
+
+  private RowFinder readEvents(
       SourceUse source,
       int lookupCount,
       IntFunction<byte[]> getKey,
       IntToLongFunction getTimeMicros) {
-    BitSet usedColumns = new BitSet();
-    for (ManifestFeature feature : manifest.listStoredFeatures()) {
-      int bindingIndex = manifest.getBindingIndex(feature);
-      if (source.bindingIndexes().contains(bindingIndex)) {
-        viewRows.get(bindingIndex).listSourceColumns(feature.name()).forEach(usedColumns::set);
-      }
+    Map<Integer, AggregateJoin> joins = new HashMap<>();
+    for (int bindingIndex : source.bindingIndexes()) {
+      ViewDefinition view = manifest.views().get(bindingIndex).getTrainedDefinition();
+      BitSet features = new BitSet();
+      listFeatureNames(bindingIndex).forEach(name -> features.set(view.findFeatureIndex(name)));
+      joins.put(bindingIndex, new AggregateJoin(view, features));
     }
+    SourceDefinition grouping = source.definition();
+    long lookbackMicros =
+        joins.values().stream().mapToLong(AggregateJoin::getLookbackMicros).max().orElseThrow();
+    EventIndex index = new EventIndex(grouping, lookbackMicros, lookupCount, getKey, getTimeMicros);
+    SourceFields fields =
+        EventIndex.createFileFields(
+            grouping, source.history().createdTimeColumn(), selectUsedColumns(source));
+    DataFiles files = DataFiles.findFiles(source.history().patterns());
+    index.readHistory(files.openRows(database, fields.getFields(), request.fileOptions()), fields);
+    if (readEventSources.add(source.name())) {
+      warnings.addAll(files.warnings());
+      historyRowCount += index.getRowCount();
+    }
+    Instant since = source.history().completeSince();
+    long sinceMicros =
+        since == null ? index.getOldestEventMicros() : Watermark.toCompleteSinceMicros(since);
+    return (bindingIndex, firstLookup, rowCount) ->
+        Objects.requireNonNull(joins.get(bindingIndex))
+            .computeRows(index, sinceMicros, firstLookup, rowCount, getTimeMicros);
+  }
+
+  private RowFinder readHistory(
+      SourceUse source,
+      int lookupCount,
+      IntFunction<byte[]> getKey,
+      IntToLongFunction getTimeMicros) {
+    BitSet usedColumns = selectUsedColumns(source);
     SourceFields fields =
         new SourceFields(
             source.definition(), source.history().createdTimeColumn(), usedColumns::get);
@@ -245,7 +300,11 @@ public final class TrainingSetBuilder {
     warnings.addAll(reader.getWarnings());
     historyRowCount += reader.getRowCount();
     index.finish(corrections);
-    return index;
+    return (_, firstLookup, rowCount) -> {
+      List<byte @Nullable []> sourceRows = new ArrayList<>(rowCount);
+      IntStream.range(0, rowCount).forEach(row -> sourceRows.add(index.findRow(firstLookup + row)));
+      return sourceRows;
+    };
   }
 
   private String createQuery(List<Selection> entitySelections) {

@@ -29,15 +29,17 @@ public record TrainingSetRequest(
    * The files with all past rows of one source generation.
    *
    * @param createdTimeColumn null for {@code _created_time}, if the files have it
+   * @param completeSince from when they hold every event of an event source; null for the oldest
    */
   public record History(
       List<String> patterns,
       List<Snapshot> snapshots,
       List<String> correctionPatterns,
-      @Nullable String createdTimeColumn) {
+      @Nullable String createdTimeColumn,
+      @Nullable Instant completeSince) {
     public History(
         List<String> patterns, List<Snapshot> snapshots, @Nullable String createdTimeColumn) {
-      this(patterns, snapshots, List.of(), createdTimeColumn);
+      this(patterns, snapshots, List.of(), createdTimeColumn, null);
     }
 
     List<String> listAllPatterns() {

@@ -9,6 +9,7 @@ import dev.genlock.core.row.Staleness;
 import dev.genlock.transform.TransformEvaluator;
 import dev.genlock.transform.ViewTransform;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of one view of a manifest from source rows, as a store and a client would. */
@@ -17,20 +18,29 @@ final class ViewRows {
   private final ViewTransform transform;
   private final TransformEvaluator evaluator;
   private final long maxStalenessMicros;
+  private final RowLayout layout;
   private byte @Nullable [] lastSourceRow;
+  private byte[] row = {};
 
   ViewRows(AcceptedGeneration generation) {
     view = generation.definition();
     transform = ViewTransform.compile(view, generation.hasRelease1Limits());
+    layout = RowLayout.of(view);
     evaluator = transform.createEvaluator();
     maxStalenessMicros = Staleness.getMaxStalenessMicros(view);
   }
 
   /**
    * Returns the status of the row at {@code timeMicros}. If that is PRESENT, see {@link #getRow}.
+   *
+   * @param sourceRow for an aggregate view, the row that {@link AggregateJoin} has computed
    */
   @SuppressWarnings("ReferenceEquality") // Entity rows that find one source row share its array.
   FeatureStatus computeRow(byte @Nullable [] sourceRow, long timeMicros) {
+    if (view.isAggregate()) {
+      row = Objects.requireNonNull(sourceRow);
+      return Staleness.getRowStatus(row, 0, maxStalenessMicros, timeMicros);
+    }
     if (sourceRow == null
         || RowHeader.getEventTimeMicros(sourceRow, 0)
             < view.source().computeRetentionFloorMicros(timeMicros)) {
@@ -44,7 +54,7 @@ final class ViewRows {
   }
 
   byte[] getRow() {
-    return evaluator.getOutput();
+    return view.isAggregate() ? row : evaluator.getOutput();
   }
 
   int findFeatureIndex(String name) {
@@ -52,7 +62,7 @@ final class ViewRows {
   }
 
   RowLayout getLayout() {
-    return transform.getOutputLayout();
+    return layout;
   }
 
   /** Returns the indexes of the source columns that the feature {@code name} reads. */

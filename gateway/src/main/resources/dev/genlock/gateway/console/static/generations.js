@@ -121,9 +121,23 @@ function listViewNotes(view) {
   ];
 }
 
+const formatCoverage = (events) =>
+  events.complete_since
+    ? `Complete since ${events.complete_since}, watermark ${events.watermark ?? "none"}`
+    : "Every window is INCOMPLETE until the first write";
+
+/** Returns text such as `sum(amount) window: 1h` for an aggregate, and otherwise the expression. */
+function formatExpression({ expression, aggregation }) {
+  if (!aggregation) return expression;
+  const { function: name, window = "lifetime", ...parameters } = aggregation;
+  const settings = Object.entries({ window, ...parameters }).map((entry) => entry.join(": "));
+  return `${name}(${expression ?? ""}) ${settings.join(", ")}`;
+}
+
 function listSourceNotes(source) {
   return [
     ...source.problems,
+    ...(source.events ? [formatCoverage(source.events)] : []),
     ...source.gaps.map((gap) => `Gap from ${gap.start} to ${gap.end}: ${gap.reason}`),
     ...source.writers
       .filter((writer) => writer.rejected_record_count > 0)
@@ -161,6 +175,8 @@ function listProperties(kind, { definition, ...generation }) {
           ["max_lag", definition.max_lag ?? "never"],
           ["retention", definition.retention],
           ["revision", definition.revision],
+          ["event_id", definition.events?.id_field],
+          ["max_idle", definition.events?.max_idle],
         ];
   return [
     ["State", isRetired ? createBadge("failure", "retired") : null],
@@ -196,7 +212,9 @@ function createDetailPage(
     ["Name", (field) => field.name],
     ["Type", (field) => createCode(field.type)],
     ["Unit", (field) => field.unit],
-    ...(kind === "views" ? [["Expression", (field) => createCode(field.expression), "wrap"]] : []),
+    ...(kind === "views"
+      ? [["Expression", (field) => createCode(formatExpression(field)), "wrap"]]
+      : []),
     ["Description", (field) => field.description, "wrap"],
   ]);
   const properties = createElement("dl", {});

@@ -9,6 +9,7 @@ const STATUS_STYLES = {
   NOT_FOUND: "warning",
   STALE: "warning",
   TRANSFORM_ERROR: "failure",
+  INCOMPLETE: "warning",
 };
 
 const formatLatency = (millis) => `${millis.toFixed(millis < 10 ? 2 : 0)} ms`;

@@ -56,11 +56,12 @@ public record EventCoverage(Continuity continuity) {
         || continuity.getLostUntilMicros() > progress.declaredCompleteUntilMicros()) {
       return originMicros;
     }
+    // An input that is complete from its first record does not say when its records began.
     long inputsMicros =
         continuity.listInputs().stream()
             .mapToLong(
                 input ->
-                    input.interval().isStarted()
+                    input.interval().sinceMicros() > 0
                         ? continuity.getGapEndMicros(input)
                         : Long.MAX_VALUE)
             .max()
@@ -121,7 +122,7 @@ public record EventCoverage(Continuity continuity) {
       } else {
         problem =
             ("source %1$s is %2$s; %3$srun 'genlock load %1$s FILES --complete-since %4$s --as-of TIME', or, if it has every event,"
-                    + " 'genlock source declare-complete %1$s --since %4$s --reason TEXT'")
+                    + " 'genlock source declare-complete %1$s --since %4$s --until now --reason TEXT'")
                 .formatted(
                     continuity.getName(),
                     getOriginMicros() == Long.MAX_VALUE

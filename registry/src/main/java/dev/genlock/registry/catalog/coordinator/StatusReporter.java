@@ -10,6 +10,7 @@ import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.GarbageReply;
@@ -18,6 +19,7 @@ import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.EventCoverage;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.generation.ReshardManager;
@@ -84,6 +86,7 @@ final class StatusReporter {
         .forEach(id -> viewIds.addAll(editor.listStoredViewIds(id)));
     viewIds.forEach(viewId -> sourceIds.add(editor.views.get(viewId).sourceId()));
     Set<Integer> targetIds = new TreeSet<>(sourceIds);
+    targetIds.forEach(id -> sourceIds.add(editor.getSource(id).getFirstGroupingId()));
     targetIds.retainAll(watchedIds);
     for (int id : targetIds) {
       sourceIds.addAll(editor.sources.getUnretiredIds(editor.sources.get(id).name().name()));
@@ -238,7 +241,19 @@ final class StatusReporter {
                         convertTime(input.interval().untilMicros())))
             .toList(),
         continuity.writers().stream().map(StatusReporter::describeWriter).toList(),
-        problems);
+        problems,
+        continuity.source().definition().isEventSource()
+            ? describeEvents(new EventCoverage(continuity))
+            : null);
+  }
+
+  private static StatusReply.Events describeEvents(EventCoverage coverage) {
+    long sinceMicros = coverage.getCompleteSinceMicros();
+    return new StatusReply.Events(
+        sinceMicros == Long.MAX_VALUE ? null : Watermark.formatCompleteSince(sinceMicros),
+        coverage.getWatermarkMicros() == 0
+            ? null
+            : Timestamps.toInstant(coverage.getWatermarkMicros()));
   }
 
   private static StatusReply.Writer describeWriter(WriterState writer) {

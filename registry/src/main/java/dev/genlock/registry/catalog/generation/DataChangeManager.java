@@ -8,6 +8,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -105,7 +106,8 @@ public final class DataChangeManager {
           "the rows are dated up to %s, which is after as_of %s"
               .formatted(request.newestEventTime(), asOf));
     }
-    SourceManager.checkCompleteSince(source, "complete_since", request.completeSince(), asOf);
+    Watermark.checkCompleteSince(
+        source.definition(), "complete_since", request.completeSince(), asOf);
     double maxDeleteFraction =
         Objects.requireNonNullElse(request.maxDeleteFraction(), DEFAULT_MAX_DELETE_FRACTION);
     if (!(maxDeleteFraction >= 0 && maxDeleteFraction <= 1)) {

@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.GenerationState;
@@ -125,7 +126,7 @@ public final class GenerationManager {
   public static void retireSource(
       CatalogEditor editor, AdminRequest.RetireSource request, Evidence evidence) {
     GenerationName name = new GenerationName(request.source(), request.generation());
-    CatalogEditor.checkWholeSource(name.name());
+    Names.checkWholeSource(name.name());
     int sourceId = editor.sources.get(name.name(), name.number()).id();
     if (editor.image.sources.find(sourceId) == null) {
       return;

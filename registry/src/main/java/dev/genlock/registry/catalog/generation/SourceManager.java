@@ -75,8 +75,8 @@ public final class SourceManager {
     }
     checkTime(editor, "as_of", request.asOf());
     checkTime(editor, "newest_event_time", request.newestEventTime());
-    checkCompleteSince(
-        source,
+    Watermark.checkCompleteSince(
+        source.definition(),
         "complete_since",
         request.completeSince(),
         request.asOf() != null ? request.asOf() : request.newestEventTime());
@@ -117,7 +117,8 @@ public final class SourceManager {
         request.sources().stream().map(GenerationName::parse).distinct().toList()) {
       SourceGeneration source = editor.getSource(name.name(), name.number());
       Instant since = request.since();
-      checkCompleteSince(source, "since", since, Timestamps.toInstant(untilMicros));
+      Watermark.checkCompleteSince(
+          source.definition(), "since", since, Timestamps.toInstant(untilMicros));
       for (int groupingId : source.listGroupingIds()) {
         editor.editProgress(
             groupingId,
@@ -153,28 +154,6 @@ public final class SourceManager {
   private static void publishWatermarks(CatalogEditor editor, SourceGeneration source) {
     if (source.definition().isEventSource()) {
       editor.image.requireNewEpoch();
-    }
-  }
-
-  /**
-   * Checks the statement that {@code source} has every event from {@code since} to {@code until}.
-   */
-  static void checkCompleteSince(
-      SourceGeneration source, String field, @Nullable Instant since, @Nullable Instant until) {
-    if (since == null) {
-      return;
-    }
-    if (!source.definition().isEventSource()) {
-      throw invalidArgument(
-          "%s applies only to event sources, and %s has no event_id"
-              .formatted(field, source.definition().name()));
-    }
-    if (until == null) {
-      throw invalidArgument(field + " needs as_of, because the load has no rows");
-    }
-    if (since.isAfter(until)) {
-      throw invalidArgument(
-          "%s is %s, which is after the period's end, %s".formatted(field, since, until));
     }
   }
 

@@ -191,19 +191,8 @@ public final class CatalogEditor {
    * grouping.
    */
   public SourceGeneration getSource(String name, int number) {
-    checkWholeSource(name);
+    Names.checkWholeSource(name);
     return getSource(sources.getUnretired(new GenerationName(name, number)).id());
-  }
-
-  /** Refuses the name of one grouping, because commands change all those of an event source. */
-  public static void checkWholeSource(String name) {
-    String sourceName = Names.removeGroupingSuffix(name);
-    if (!sourceName.equals(name)) {
-      throw GenlockException.invalidArgument(
-          "%s names one grouping; expected the event source %s"
-              .formatted(
-                  GenlockException.formatValue(name), GenlockException.formatValue(sourceName)));
-    }
   }
 
   /** Returns the generations that a write to {@code source} changes, its own groupings first. */
