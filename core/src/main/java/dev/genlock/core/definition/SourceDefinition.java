@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,6 +205,13 @@ public record SourceDefinition(
         description,
         owner,
         other);
+  }
+
+  /** Returns the entities whose ids the rows hold: those of the key and of all other groupings. */
+  public List<EntityDefinition> listStoredEntities() {
+    return events == null
+        ? entities
+        : Stream.concat(entities.stream(), events.listOtherEntities().stream()).toList();
   }
 
   /** Returns {@code columns} without the key fields of other groupings. */

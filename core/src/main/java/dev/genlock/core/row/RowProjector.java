@@ -2,6 +2,8 @@ package dev.genlock.core.row;
 
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.GenlockException;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /** Converts source rows to an exact projection of their source generation. Not thread-safe. */
 public final class RowProjector {
@@ -12,13 +14,19 @@ public final class RowProjector {
 
   /** Requires {@code toSource.isExactProjectionOf(fromSource)}. */
   public RowProjector(SourceDefinition fromSource, SourceDefinition toSource) {
+    this(
+        RowLayout.of(fromSource), RowLayout.of(toSource), toSource.findColumnIndexesIn(fromSource));
     if (!toSource.isExactProjectionOf(fromSource)) {
       throw GenlockException.invalidArgument(
           "toSource " + toSource.name() + " is not an exact projection of fromSource");
     }
-    fromLayout = RowLayout.of(fromSource);
-    writer = new RowWriter(RowLayout.of(toSource));
-    fromColumns = toSource.findColumnIndexesIn(fromSource);
+  }
+
+  /** A column is null if its element of {@code fromColumns} is negative. */
+  private RowProjector(RowLayout fromLayout, RowLayout toLayout, int[] fromColumns) {
+    this.fromLayout = fromLayout;
+    this.fromColumns = fromColumns;
+    writer = new RowWriter(toLayout);
   }
 
   /**
@@ -39,6 +47,16 @@ public final class RowProjector {
     return size;
   }
 
+  /** Returns a copy of a row in which {@code columns} are null, without derived columns. */
+  public static byte[] clearColumns(
+      RowLayout layout, byte[] row, int offset, int length, BitSet columns) {
+    int[] fromColumns = new int[layout.getColumnCount()];
+    Arrays.setAll(fromColumns, column -> columns.get(column) ? -1 : column);
+    RowProjector projector = new RowProjector(layout, layout, fromColumns);
+    int size = projector.apply(row, offset, length);
+    return Arrays.copyOf(projector.getOutput(), size);
+  }
+
   private int copyValues(byte[] row, int offset) {
     long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
     long createdTimeMicros = RowHeader.getCreatedTimeMicros(row, offset);
@@ -47,7 +65,9 @@ public final class RowProjector {
     }
     writer.begin(eventTimeMicros, createdTimeMicros);
     for (int column = 0; column < fromColumns.length; column++) {
-      writer.copyColumn(column, fromLayout, row, offset, fromColumns[column]);
+      if (fromColumns[column] >= 0) {
+        writer.copyColumn(column, fromLayout, row, offset, fromColumns[column]);
+      }
     }
     return writer.finish();
   }

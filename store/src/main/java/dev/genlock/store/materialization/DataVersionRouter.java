@@ -109,7 +109,7 @@ final class DataVersionRouter {
   }
 
   private void selectRow(IndexedSource source, RowBlockReader key) {
-    row.setRow(key);
+    filter.selectRow(source, key, row);
     keyHash = key.computeKeyHash();
     filter.selectKey(source, key);
   }

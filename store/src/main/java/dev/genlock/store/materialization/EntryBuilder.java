@@ -131,19 +131,26 @@ final class EntryBuilder {
 
   /** Removes the row at the reader's position from a source table or archive. */
   void removeRow(int tableId, RowBlockReader row) {
-    int baseId = TableIds.getBaseId(tableId);
     if (TableIds.isArchive(tableId)) {
       // The placeholders of a key differ only in their trailers.
       boolean isPlaceholder = RowTrailer.isPlaceholder(row.getBuffer(), row.getRowOffset());
-      sourceRows.append(
-          TableIds.toArchiveRemoval(baseId),
-          row,
-          row.getBuffer(),
-          row.getRowOffset(),
-          isPlaceholder ? row.getRowLength() : RowHeader.SOURCE_HEADER_SIZE);
+      removeArchivedRow(
+          tableId, row, isPlaceholder ? row.getRowLength() : RowHeader.SOURCE_HEADER_SIZE);
       return;
     }
     addSourceRow(tableId, row.computeKeyHash(), row, row.getBuffer(), 0, 0);
+  }
+
+  /**
+   * Removes the archived rows of the key that begin with {@code prefixLength} bytes of this one.
+   */
+  void removeArchivedRow(int tableId, RowBlockReader row, int prefixLength) {
+    sourceRows.append(
+        TableIds.toArchiveRemoval(TableIds.getBaseId(tableId)),
+        row,
+        row.getBuffer(),
+        row.getRowOffset(),
+        prefixLength);
   }
 
   private static void addRow(

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,7 @@ final class ErasureIndex {
 
   /** Returns whether an erasure after {@code epoch} names an entity of the source. */
   boolean hasErasuresAfter(IndexedSource source, long epoch) {
-    for (EntityDefinition definition : source.generation().definition().entities()) {
+    for (EntityDefinition definition : source.generation().definition().listStoredEntities()) {
       Entity entity = entities.get(definition.name());
       if (entity != null && entity.newestEpoch > epoch) {
         return true;
@@ -133,32 +134,56 @@ final class ErasureIndex {
             RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset()),
             RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength()));
     List<EntityDefinition> definitions = source.generation().definition().entities();
-    List<Object> parts = null;
     Erasure newest = null;
     for (int i = 0; i < definitions.size(); i++) {
-      String name = definitions.get(i).name();
-      Entity entity = entities.get(name);
-      if (entity == null || !mayPrecede(rowMicros, entity.newestTimeMicros)) {
+      int partIndex = i;
+      Erasure erasure =
+          findErasure(
+              definitions.get(i),
+              rowMicros,
+              () ->
+                  source
+                      .keyCodec()
+                      .decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())
+                      .get(partIndex));
+      if (erasure != null && (newest == null || isNewer(erasure, newest))) {
+        newest = erasure;
+      }
+    }
+    return newest;
+  }
+
+  /**
+   * Returns the newest erasure of the id that {@code decodeId} gives. It may return null if no
+   * erasure of the entity concerns a row dated {@code rowMicros}.
+   */
+  @Nullable Erasure findErasure(
+      EntityDefinition definition, long rowMicros, Supplier<Object> decodeId) {
+    String name = definition.name();
+    Entity entity = entities.get(name);
+    if (entity == null || !mayPrecede(rowMicros, entity.newestTimeMicros)) {
+      return null;
+    }
+    Object id = decodeId.get();
+    Erasure newest = null;
+    for (Map.Entry<String, Set<ErasureHasher>> named : entity.hashersByName.entrySet()) {
+      String recordName = named.getKey();
+      if (!recordName.equals(name)
+          && !recordName.equals(Erasure.qualifyName(name, definition.type()))) {
         continue;
       }
-      if (parts == null) {
-        parts = source.keyCodec().decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength());
-      }
-      for (Map.Entry<String, Set<ErasureHasher>> named : entity.hashersByName.entrySet()) {
-        String recordName = named.getKey();
-        if (!recordName.equals(name)
-            && !recordName.equals(Erasure.qualifyName(name, definitions.get(i).type()))) {
-          continue;
-        }
-        for (ErasureHasher hasher : named.getValue()) {
-          long slot = slots[findSlot(hasher.computeDigest(recordName, parts.get(i)), 0)];
-          if (slot != 0 && (newest == null || isNewer(getErasure(slot), newest))) {
-            newest = getErasure(slot);
-          }
+      for (ErasureHasher hasher : named.getValue()) {
+        long slot = slots[findSlot(hasher.computeDigest(recordName, id), 0)];
+        if (slot != 0 && (newest == null || isNewer(getErasure(slot), newest))) {
+          newest = getErasure(slot);
         }
       }
     }
     return newest;
+  }
+
+  boolean isEmpty() {
+    return keyCount == 0;
   }
 
   /** A restore adds the erasures of another cluster, whose epochs do not follow their times. */

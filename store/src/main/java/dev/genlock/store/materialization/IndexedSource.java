@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A source generation, with its data versions in the roles that a primary gives them.
  *
+ * @param otherEntities those of the other groupings of an event source, whose ids are the last
+ *     columns
  * @param maxLagMicros the least {@code max_lag} of the generations that its writes update
  * @param served the newest sealed version. A primary switches to it before it writes any row.
  * @param staged the version that is LOADING or MERGING
@@ -23,6 +26,7 @@ record IndexedSource(
     SourceGeneration generation,
     KeyCodec keyCodec,
     RowLayout layout,
+    List<EntityDefinition> otherEntities,
     long maxLagMicros,
     DataVersion served,
     @Nullable DataVersion staged,
@@ -43,6 +47,9 @@ record IndexedSource(
         generation,
         KeyCodec.of(generation.definition().entities()),
         RowLayout.of(generation.definition()),
+        generation.definition().isEventSource()
+            ? generation.definition().requireEvents().listOtherEntities()
+            : List.of(),
         maxLagMicros,
         served,
         staged,

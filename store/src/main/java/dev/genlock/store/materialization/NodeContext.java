@@ -22,6 +22,7 @@ final class NodeContext {
   final ErasureIndex erasures = new ErasureIndex();
   final EntryBuilder entry = new EntryBuilder();
   final RowExpander expander;
+  final KeyColumnEraser keyColumnEraser;
   final DataVersionRouter router;
   final RowMerger merger;
   final SavedRowExpander savedRowExpander;
@@ -57,7 +58,10 @@ final class NodeContext {
     this.hasLease = hasLease;
     workers = new TransformWorkers(workerPool);
     expander = new RowExpander(loop::getNanoTime, ROWS_PER_CLOCK_READ);
-    router = new DataVersionRouter(new RowFilter(erasures), new LatestRowOperator(), entry);
+    keyColumnEraser = new KeyColumnEraser(erasures, generations, expander);
+    router =
+        new DataVersionRouter(
+            new RowFilter(erasures, keyColumnEraser), new LatestRowOperator(), entry);
     merger = new RowMerger(generations, router, entry);
     savedRowExpander = new SavedRowExpander(expander, merger, entry);
     long nowNanos = loop.getNanoTime();

@@ -1,21 +1,34 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import org.jspecify.annotations.Nullable;
 
 /** Applies erasures and retention floors to the incoming and stored rows of one key at a time. */
 final class RowFilter {
   private final ErasureIndex erasures;
+  private final KeyColumnEraser keyColumnEraser;
   private @Nullable Erasure erasure;
 
-  RowFilter(ErasureIndex erasures) {
+  RowFilter(ErasureIndex erasures, KeyColumnEraser keyColumnEraser) {
+    this.keyColumnEraser = keyColumnEraser;
     this.erasures = erasures;
   }
 
   /** Selects the key at the position of {@code key} for the other methods. */
   void selectKey(IndexedSource source, RowBlockReader key) {
     erasure = erasures.findErasure(source, key);
+  }
+
+  /** Makes {@code row} refer to the row at {@code key}, without erased ids of other groupings. */
+  void selectRow(IndexedSource source, RowBlockReader key, RowSlice row) {
+    row.setRow(key);
+    boolean hasColumns = DerivedColumns.isPresent(row.bytes, row.offset);
+    byte[] erased = keyColumnEraser.eraseKeyColumns(source, key, hasColumns);
+    if (erased != null) {
+      row.setRow(erased);
+    }
   }
 
   /** Returns whether {@code row} is neither erased nor expired at {@code floorMicros}. */

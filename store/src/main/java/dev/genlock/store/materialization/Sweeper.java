@@ -185,9 +185,39 @@ final class Sweeper {
           removeStagedRow(source, row, erasure, floorMicros);
         }
         budget.spend(0, node.entry.getRowBytes() - bytesBefore);
+      } else if (isErasure && !source.otherEntities().isEmpty()) {
+        int bytesBefore = node.entry.getRowBytes();
+        eraseKeyColumns(source, tableId, row);
+        if (tableId == source.getId()) {
+          eraseKeyColumns(source, TableIds.toStaged(tableId), row);
+        }
+        budget.spend(0, node.entry.getRowBytes() - bytesBefore);
       }
     }
     return hasRows;
+  }
+
+  /** Nulls the erased ids of other groupings in the event that has the key of {@code row}. */
+  private void eraseKeyColumns(IndexedSource source, int tableId, RowBlockReader row) {
+    EntryBuilder entry = node.entry;
+    if (TableIds.isArchive(tableId)) {
+      byte[] erased = node.keyColumnEraser.eraseKeyColumns(source, row, false);
+      if (erased != null) {
+        // The two rows differ in their null bitmaps, which precede the first slot.
+        entry.removeArchivedRow(tableId, row, source.layout().getSlotOffset(0));
+        entry.addArchivedRow(TableIds.getBaseId(tableId), row, erased, 0, erased.length);
+      }
+    } else if (entry.findCurrentRow(shard.state(), tableId, row.computeKeyHash(), row)) {
+      // An expiry in this entry may have removed the scanned row.
+      RowBlockWriter block = new RowBlockWriter();
+      block.append(tableId, row, entry.currentRow, entry.currentOffset, entry.currentLength);
+      RowBlockReader current = block.createReader();
+      current.next();
+      byte[] erased = node.keyColumnEraser.eraseKeyColumns(source, current, true);
+      if (erased != null) {
+        entry.addSourceRow(tableId, row.computeKeyHash(), row, erased, 0, erased.length);
+      }
+    }
   }
 
   /** Keeps a switch from restoring a row that has just left the served version. */

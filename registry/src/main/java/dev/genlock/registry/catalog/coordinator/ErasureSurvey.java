@@ -59,7 +59,7 @@ final class ErasureSurvey {
         image.sources().values().stream()
             .filter(
                 source ->
-                    source.definition().entities().stream()
+                    source.definition().listStoredEntities().stream()
                         .anyMatch(entity -> entityNames.contains(entity.name())))
             .map(SourceGeneration::keyspaceId)
             .distinct()

@@ -250,7 +250,8 @@ public final class ErasureManager {
   /** The old and the new shards of a switching reshard must hold the same rows. */
   private static void checkNoReshardIsSwitching(CatalogEditor editor, Set<String> entityNames) {
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
-      if (source.definition().entities().stream().anyMatch(e -> entityNames.contains(e.name()))
+      if (source.definition().listStoredEntities().stream()
+              .anyMatch(e -> entityNames.contains(e.name()))
           && DataSwitcher.isReshardSwitching(
               Objects.requireNonNull(editor.image.keyspaces.find(source.keyspaceId())))) {
         throw new GenlockException(
