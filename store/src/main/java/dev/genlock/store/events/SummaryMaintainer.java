@@ -2,12 +2,12 @@ package dev.genlock.store.events;
 
 import dev.genlock.aggregate.SummaryWriter;
 import dev.genlock.aggregate.ViewAggregator;
-import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.transform.ViewTransform;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,22 +20,27 @@ public final class SummaryMaintainer {
   /** About half a millisecond of work. */
   private static final int UPDATES_PER_SLICE = 16 << 10;
 
-  private static final long SLICE_INTERVAL_NANOS = 1_000_000;
   private static final int MAX_EVICTION_COUNT_PER_TICK = 4096;
+
+  /** Beyond this part of all summaries, even those that reads depend on are evicted. */
+  private static final double MAX_EXCESS_FRACTION = 1 / 3.0;
 
   /** A read takes its time before it reads a summary, and from a slightly different lease. */
   private static final long READ_TIME_MARGIN_MICROS = 2_000_000;
 
-  private final EventLoop loop;
+  private final Executor sliceExecutor;
   private final long limitBytes;
   private final ArrayDeque<TableSummaries> tables = new ArrayDeque<>();
   private Map<ViewTransform, SummaryWriter> writers = new LinkedHashMap<>();
   private boolean isSliceScheduled;
   private long byteCount;
 
-  /** {@code limitBytes} bounds the size of all summaries on the Java heap. */
-  public SummaryMaintainer(EventLoop loop, long limitBytes) {
-    this.loop = loop;
+  /**
+   * @param sliceExecutor runs the next slice on the loop, after a pause for other work
+   * @param limitBytes bounds the size of all summaries on the Java heap
+   */
+  public SummaryMaintainer(Executor sliceExecutor, long limitBytes) {
+    this.sliceExecutor = sliceExecutor;
     this.limitBytes = limitBytes;
   }
 
@@ -68,7 +73,8 @@ public final class SummaryMaintainer {
       for (TableSummaries table : tables) {
         table.evictSummaries(
             (long) Math.ceil(excessFraction * (double) table.getByteCount()),
-            Math.ceilDiv(MAX_EVICTION_COUNT_PER_TICK, tables.size()));
+            Math.ceilDiv(MAX_EVICTION_COUNT_PER_TICK, tables.size()),
+            excessFraction > MAX_EXCESS_FRACTION);
       }
     }
     if (!isSliceScheduled) {
@@ -97,7 +103,7 @@ public final class SummaryMaintainer {
     }
     isSliceScheduled = tables.stream().anyMatch(TableSummaries::hasWork);
     if (isSliceScheduled) {
-      loop.schedule(SLICE_INTERVAL_NANOS, this::runSlice);
+      sliceExecutor.execute(this::runSlice);
     }
   }
 }

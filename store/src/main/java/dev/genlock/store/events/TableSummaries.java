@@ -172,12 +172,16 @@ final class TableSummaries {
   /**
    * Visits up to {@code maxCount} summaries, and removes those that no read has used since their
    * last visit, until it has freed {@code excessBytes}.
+   *
+   * @param evictsLargestKeys whether keys that are summarized before any read may lose theirs
    */
-  void evictSummaries(long excessBytes, int maxCount) {
+  void evictSummaries(long excessBytes, int maxCount, boolean evictsLargestKeys) {
     long targetBytes = byteCount - excessBytes;
-    for (int count = 0; count < maxCount && byteCount > Math.max(0, targetBytes); count++) {
+    for (int count = Math.min(maxCount, summaries.size());
+        count > 0 && byteCount > targetBytes;
+        count--) {
       KeySummary summary = summaries.getFirst();
-      if (summary.wasRead) {
+      if (summary.wasRead || (!evictsLargestKeys && summary.key.eventCount >= EAGER_EVENT_COUNT)) {
         summary.wasRead = false;
         summaries.addLast(summary);
       } else {

@@ -15,6 +15,8 @@ import java.util.function.BiConsumer;
 
 /** Tells the {@link SummaryMaintainer} of a loop which views its replicas have completed. */
 final class ReplicaSummaries {
+  private static final long SLICE_INTERVAL_NANOS = 1_000_000;
+
   private final ReplicaSet replicas;
   private final GenerationIndex generations;
   private final SummaryMaintainer maintainer;
@@ -22,7 +24,10 @@ final class ReplicaSummaries {
   ReplicaSummaries(EventLoop loop, ReplicaSet replicas, GenerationIndex generations) {
     this.replicas = replicas;
     this.generations = generations;
-    maintainer = new SummaryMaintainer(loop, Runtime.getRuntime().maxMemory() / 4);
+    maintainer =
+        new SummaryMaintainer(
+            slice -> loop.schedule(SLICE_INTERVAL_NANOS, slice),
+            Runtime.getRuntime().maxMemory() / 4);
   }
 
   void update(long clusterTimeMicros) {

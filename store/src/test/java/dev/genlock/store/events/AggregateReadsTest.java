@@ -1,0 +1,329 @@
+package dev.genlock.store.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.aggregate.ViewAggregator;
+import dev.genlock.aggregate.ViewReader;
+import dev.genlock.core.definition.DefinitionLookup;
+import dev.genlock.core.definition.DefinitionParser;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.image.Watermark;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.store.table.LookupBatch;
+import dev.genlock.store.table.TableDirectory;
+import dev.genlock.store.table.TableFactory;
+import dev.genlock.store.table.TableMemory;
+import dev.genlock.transform.ViewProjector.AggregateSelection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AggregateReadsTest {
+  private static final long SECOND = 1_000_000;
+  private static final ViewDefinition VIEW =
+      DefinitionParser.parse(
+              "a.yaml",
+              """
+              entities: [{name: zone, key: zone_id, type: int64}]
+              sources:
+                - {name: orders, timestamp_field: time, event_id: id, max_lag: 1m, max_idle: 1m,
+                   groupings: [{entities: [zone], retention: 1h}],
+                   columns: [{name: id, type: int64}, {name: amount, type: float64}, {name: tag, type: string}]}
+              views:
+                - name: load
+                  source: orders
+                  group_by: [zone]
+                  max_staleness: never
+                  features:
+                    - {name: count, type: int64, function: count, window: 100s, step: 10s}
+                    - {name: max, type: float64, function: max, expression: amount, window: 100s, step: 10s}
+                    - {name: short_max, type: float32, function: max, expression: amount, window: 20s, step: 10s}
+                    - {name: short_count, type: int32, function: count, window: 20s, step: 10s}
+                    - {name: sum, type: float64, function: sum, expression: amount * 2.0, filter: amount > 9.0, window: 60s}
+                    - {name: variance, type: float64, function: variance, expression: amount, window: 60s}
+                    - {name: min, type: float64, function: min, expression: amount, window: 60s}
+                    - {name: first, type: string, function: first, expression: tag, window: 60s}
+                    - {name: tags, type: list<string>, function: last_distinct, limit: 3, expression: tag, window: 60s}
+                    - {name: ids, type: list<int32>, function: last_n, limit: 3, expression: id, window: 60s}
+                    - {name: top, type: list<string>, function: top_k, limit: 2, expression: tag, window: 60s}
+                    - {name: distinct, type: int64, function: distinct_count, expression: tag, window: 60s}
+                    - {name: approx, type: int64, function: approx_distinct, expression: id, window: 60s}
+                    - {name: p90, type: float64, function: approx_percentile, percentile: 90, expression: amount, window: 60s}
+                    - {name: decayed, type: float64, function: decayed_sum, half_life: 10s, expression: amount, window: 60s}
+              """)
+          .resolve(DefinitionLookup.EMPTY)
+          .views()
+          .getFirst();
+
+  private static final ViewAggregator AGGREGATOR = ViewAggregator.compile(VIEW);
+  private static final AggregateSelection SELECTION =
+      new AggregateSelection(AGGREGATOR.getInputTransform(), AGGREGATOR.selectAllFeatures());
+
+  private final TableMemory memory = new TableMemory();
+  private final LargeKeyIndex largeKeys = new LargeKeyIndex();
+  private final EventTable table =
+      new EventTable(memory.createTable(1), memory.createTable(2), largeKeys);
+  private final TableDirectory directory = new TableDirectory();
+  private final SourceRowEncoder encoder = new SourceRowEncoder(VIEW.source());
+  private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
+  private final AggregateReads reads = new AggregateReads();
+  private SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
+  private long nowMicros = 1_800_000_000 * SECOND;
+  private long completeSinceMicros = Long.MIN_VALUE;
+
+  AggregateReadsTest() {
+    table.publishTo(directory, 1, 1, 1);
+  }
+
+  @AfterEach
+  void closeMemory() {
+    memory.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void summaryEqualsAScanWhileItIsBuiltRepairedAndChanged(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<long[]> identities = new ArrayList<>();
+    int summaryReadCount = 0;
+    for (int step = 0; step < 12_000; step++) {
+      nowMicros += random.nextInt(20_000);
+      boolean isNew = identities.isEmpty() || random.nextInt(3) > 0;
+      if (isNew) {
+        long ageMicros = random.nextLong(-SECOND, random.nextBoolean() ? SECOND : 120 * SECOND);
+        identities.add(new long[] {nowMicros - ageMicros, step});
+      }
+      int age = isNew ? 0 : random.nextInt(1 + random.nextInt(identities.size()));
+      long[] identity = identities.get(identities.size() - 1 - age);
+      if (!isNew && random.nextInt(3) == 0) {
+        removeEvent(identity[0], identity[1]);
+      } else {
+        Double amount = random.nextInt(8) == 0 ? null : (Double) (random.nextInt(9999) / 10.0);
+        putEvent(0, identity[0], identity[1], amount, "t" + random.nextInt(1 + random.nextInt(30)));
+      }
+      if (step > 2000 * (seed - 1) && step % 50 == 0) {
+        updateSummaries();
+        runSlices(random.nextInt(2));
+        assertThat(readRow(reads, 0)).isEqualTo(scanRow(0));
+        summaryReadCount += hasBuiltSummary(0) ? 1 : 0;
+      }
+    }
+    assertThat(summaryReadCount).isGreaterThan(100);
+  }
+
+  @Test
+  void keyAboveTheScanLimitIsRefusedUntilItsSummaryIsBuiltOrRepaired() {
+    int eventCount = 3 * AggregateReads.MAX_SCANNED_EVENT_COUNT;
+    for (int id = 0; id < eventCount; id++) {
+      putEvent(0, nowMicros, id, (double) (id == 7 ? 500 : id % 100), "t");
+    }
+    assertThat(readRow(reads, 0)).isNull();
+    assertThat(reads.lacksSummary()).isTrue();
+
+    updateSummaries();
+    assertThat(maintainer.isBuilding(null)).isTrue();
+    runSlices(Integer.MAX_VALUE);
+    assertThat(maintainer.isBuilding(null)).isFalse();
+    assertThat(readValue(0, 1)).isEqualTo(500.0);
+
+    putEvent(0, nowMicros, 7, null, "t");
+    assertThat(readRow(reads, 0)).as("a read while the maximum is recomputed").isNull();
+    updateSummaries();
+    runSlices(Integer.MAX_VALUE);
+    assertThat(readValue(0, 1)).isEqualTo(99.0);
+    assertThat(readValue(0, 0)).isEqualTo(eventCount - 1L);
+  }
+
+  @Test
+  void readsStayExactAndTheSummaryIsRebuiltAfterTheClockStepsBack() {
+    for (int id = 0; id < 300; id++) {
+      putEvent(0, nowMicros - id * SECOND, id, 1.0, "t");
+    }
+    summarizeKey(0);
+    KeySummary outdated = findSummary(0);
+    nowMicros -= 150 * SECOND;
+
+    assertThat(readValue(0, 0)).isEqualTo(251L);
+    summarizeKey(0);
+    assertThat(findSummary(0)).isNotSameAs(outdated);
+    assertThat(readValue(0, 0)).isEqualTo(251L);
+  }
+
+  @Test
+  void evictsTheSummariesThatNoReadUses() {
+    for (int id = 0; id < 1000; id++) {
+      putEvent(id % 10, nowMicros, id, 1.0, "t");
+    }
+    summarizeKey(0);
+    updateSummaries();
+    maintainer = new SummaryMaintainer(slices::add, 3 * maintainer.getByteCount());
+    for (int key = 1; key < 10; key++) {
+      summarizeKey(key);
+    }
+    updateSummaries();
+    updateSummaries();
+
+    assertThat(maintainer.getByteCount())
+        .isBetween(findSummary(9).byteCount, 3 * findSummary(9).byteCount);
+    assertThat(hasBuiltSummary(1)).isFalse();
+    assertThat(readValue(1, 0)).isEqualTo(100L);
+  }
+
+  @Test
+  void keepsTheSummaryOfAKeyAboveTheScanLimitWhileOthersCanBeEvicted() {
+    for (int id = 0; id < 2 * AggregateReads.MAX_SCANNED_EVENT_COUNT; id++) {
+      putEvent(id < 1000 ? 1 + id % 10 : 0, nowMicros, id, 1.0, "t");
+    }
+    summarizeKey(0);
+    maintainer = new SummaryMaintainer(slices::add, findSummary(0).byteCount);
+    summarizeKey(1);
+    for (int tick = 0; tick < 5; tick++) {
+      updateSummaries();
+    }
+
+    assertThat(List.of(hasBuiltSummary(0), hasBuiltSummary(1))).containsExactly(true, false);
+  }
+
+  @Test
+  void onlyWindowsThatStartBeforeTheCompleteTimeAreIncomplete() {
+    completeSinceMicros = nowMicros - 60 * SECOND;
+    byte[] row = readRow(reads, 5);
+
+    assertThat(RowHeader.getEventTimeMicros(row, 0)).isEqualTo(42);
+    assertThat(AGGREGATOR.getOutputLayout().getStatus(row, 0, 0))
+        .isEqualTo(FeatureStatus.INCOMPLETE);
+    assertThat(AGGREGATOR.getOutputLayout().getStatus(row, 0, 2)).isEqualTo(FeatureStatus.NULL);
+    assertThat(readValue(5, 4)).isEqualTo(0.0);
+    assertThat(readValue(5, 9)).isEqualTo(List.of());
+  }
+
+  @Test
+  void concurrentReadNeverSeesHalfOfACorrection() {
+    for (int id = 0; id < 200; id++) {
+      putEvent(0, nowMicros, id, 1.0, "t");
+    }
+    summarizeKey(0);
+    List<byte[]> validRows = new ArrayList<>();
+    for (double amount : new double[] {20, 30}) {
+      putEvent(0, nowMicros, 7, amount, "t");
+      validRows.add(readRow(reads, 0));
+    }
+    AtomicBoolean isDone = new AtomicBoolean();
+    AtomicInteger rowCount = new AtomicInteger();
+    TableFactory.Reader memoryReader = memory.registerReader();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              AggregateReads ownReads = new AggregateReads();
+              while (!isDone.get()) {
+                memoryReader.enter();
+                byte[] row = readRow(ownReads, 0);
+                memoryReader.exit();
+                if (row != null) {
+                  assertThat(validRows).anyMatch(valid -> Arrays.equals(valid, row));
+                  rowCount.incrementAndGet();
+                }
+              }
+            });
+    for (int step = 0; rowCount.get() < 3000 && !reader.isDone(); step++) {
+      putEvent(0, nowMicros, 7, step % 2 == 0 ? 20.0 : 30.0, "t");
+      memory.reclaim();
+      Thread.yield();
+    }
+    isDone.set(true);
+
+    reader.join();
+  }
+
+  /** A null {@code amount} retracts the event. */
+  private void putEvent(long key, long timeMicros, long id, Double amount, String tag) {
+    Map<String, Object> values = createIdentity(key, timeMicros, id);
+    values.put("amount", amount);
+    values.put("tag", tag);
+    values.put("_delete", amount == null);
+    byte[] eventKey = encoder.encodeKey(values);
+    int length = encoder.encodeRow(values, timeMicros);
+    table.put(0, eventKey, 0, eventKey.length, encoder.getOutput(), 0, length);
+  }
+
+  private void removeEvent(long timeMicros, long id) {
+    byte[] eventKey = encoder.encodeKey(createIdentity(0, timeMicros, id));
+    table.remove(0, eventKey, 0, eventKey.length);
+  }
+
+  private static Map<String, Object> createIdentity(long key, long timeMicros, long id) {
+    return new HashMap<>(
+        Map.of("zone_id", key, "time", Timestamps.toInstant(timeMicros), "id", id));
+  }
+
+  private void updateSummaries() {
+    maintainer.update(
+        consumer -> consumer.accept(table, List.of(SELECTION.transform())), nowMicros);
+  }
+
+  private void runSlices(int maxCount) {
+    for (int count = 0; count < maxCount && !slices.isEmpty(); count++) {
+      slices.remove().run();
+    }
+  }
+
+  private void summarizeKey(long key) {
+    for (int count = 0; count < 10; count++) {
+      readRow(reads, key);
+    }
+    updateSummaries();
+    runSlices(Integer.MAX_VALUE);
+    assertThat(hasBuiltSummary(key)).isTrue();
+  }
+
+  private KeySummary findSummary(long key) {
+    LargeKey largeKey =
+        table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, new ChunkReader());
+    return largeKey == null ? null : largeKey.findSummary(SELECTION.transform());
+  }
+
+  private boolean hasBuiltSummary(long key) {
+    return findSummary(key) != null && findSummary(key).isBuilt;
+  }
+
+  private Object readValue(long key, int column) {
+    return AGGREGATOR.getOutputLayout().getValue(readRow(reads, key), 0, column);
+  }
+
+  private byte[] readRow(AggregateReads loopReads, long key) {
+    LookupBatch lookups = new LookupBatch();
+    lookups.setLookup(0, directory, 1, 1, KeyHash.computeInt64(key));
+    lookups.findRecords(0, 1);
+    int length = lookups.findRow(0, KeyCodec.encodeInt64(key), 0, Long.BYTES);
+    Watermark watermark = new Watermark(1, completeSinceMicros, 42);
+    ViewReader reader =
+        loopReads.readRow(SELECTION, lookups, 0, length, largeKeys, watermark, nowMicros);
+    return reader == null ? null : Arrays.copyOf(reader.getRow(), reader.getRowLength());
+  }
+
+  private byte[] scanRow(long key) {
+    KeyCursor cursor = new KeyCursor();
+    cursor.selectKey(table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, cursor.reader));
+    cursor.seekToEnd();
+    ViewReader reader = new ViewReader(AGGREGATOR, SELECTION.features());
+    reader.setTimes(nowMicros, 42, completeSinceMicros);
+    assertThat(reader.scanEvents(cursor, Integer.MAX_VALUE)).isEqualTo(ViewReader.Outcome.COMPLETE);
+    return Arrays.copyOf(reader.getRow(), reader.getRowLength());
+  }
+}
