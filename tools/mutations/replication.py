@@ -32,20 +32,6 @@ MUTATIONS = [
         [("Lease", "&& readerDeadlineNanos - leaseNowNanos > 0", "")],
     ),
     Mutation(
-        "reader-fence-wait",
-        [("Witness", "&& nowNanos - grantNanos >= LeaseTimes.READER_FENCE_NANOS", "")],
-    ),
-    Mutation(
-        "witness-known-epoch",
-        [
-            (
-                "Witness",
-                "request.knownEpoch() < changeEpochsByNodeId",
-                "Long.MAX_VALUE < changeEpochsByNodeId",
-            )
-        ],
-    ),
-    Mutation(
         "reshard-forward",
         [("ShardWriter", "exporter.forward(uncommittedEntry.readSourceRows());", "")],
     ),
@@ -99,7 +85,6 @@ MUTATIONS = [
         "registry",
         "TornWriteTest",
     ),
-    Mutation("witness-majority", [("WitnessGrants", ".skip(witnessCount / 2)", "")]),
     Mutation(
         "client-lease-check",
         [("ReadDispatcher", "leaseMicros * LEASE_NANOS_PER_MICRO", "3_600_000_000_000L")],

@@ -20,6 +20,10 @@ enum Fault {
   ISOLATION,
   /** Splits the nodes in two, with the registry leader in the minority. */
   PARTITION,
+  /** Assigns every node and reader to one of three groups, and cuts some pairs of groups apart. */
+  RANDOM_PARTITION,
+  /** Kills, pauses or cuts off all registry nodes. */
+  REGISTRY_OUTAGE,
   /** Cuts a store node off from the cluster together with a client, which keeps reading from it. */
   STRANDED_READER,
   /** Adds latency to what the other store nodes send to one of them. */

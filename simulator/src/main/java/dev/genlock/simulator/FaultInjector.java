@@ -140,6 +140,8 @@ final class FaultInjector {
       case TORN_WRITE, FAILED_SYNC -> armWriteFaults(server, fault == Fault.TORN_WRITE);
       case ISOLATION -> isolateHost(server.getHost(), durationNanos);
       case PARTITION -> partitionServers(store, durationNanos);
+      case RANDOM_PARTITION -> partitionRandomly(durationNanos);
+      case REGISTRY_OUTAGE -> stopRegistry(durationNanos);
       case STRANDED_READER -> strandReader(store, durationNanos);
       case SLOW_LINK -> slowDownPeers(store.getHost(), durationNanos);
       case LINK_CUT -> cutLinks(List.of(host), List.of(pickElement(listHosts())), durationNanos);
@@ -306,8 +308,7 @@ final class FaultInjector {
     List<SimulatedHost> node = List.of(store.getHost());
     List<SimulatedHost> others = new ArrayList<>(getHosts(cluster.listServers()));
     others.remove(store.getHost());
-    cutLinks(node, others, durationNanos);
-    cutLinks(others, node, durationNanos);
+    separateHosts(node, others, durationNanos);
     strandClient(others, longerNanos);
     switch (random.nextInt(3)) {
       case 0 -> cutLinks(List.of(pickRegistryServer().getHost()), node, longerNanos);
@@ -345,11 +346,55 @@ final class FaultInjector {
     }
     List<SimulatedHost> majority = new ArrayList<>(getHosts(cluster.listServers()));
     majority.removeAll(minority);
-    cutLinks(minority, majority, durationNanos);
-    cutLinks(majority, minority, durationNanos);
+    separateHosts(minority, majority, durationNanos);
     if (random.nextBoolean()) {
       strandClient(majority, durationNanos);
     }
+  }
+
+  private void stopRegistry(long durationNanos) {
+    List<SimulatedHost> hosts = getHosts(cluster.registryServers);
+    switch (random.nextInt(3)) {
+      case 0 -> cluster.registryServers.forEach(server -> server.crash(false, durationNanos));
+      case 1 -> hosts.forEach(host -> pauseProcess(host, durationNanos));
+      default -> separateHosts(hosts, getHosts(cluster.storeServers), durationNanos);
+    }
+  }
+
+  /** Half of these faults begin during an outage of the registry, so that the delegates pledge. */
+  private void partitionRandomly(long durationNanos) {
+    long outageNanos = random.nextBoolean() ? 0 : limitDuration(3 * SECOND_NANOS / 2);
+    separateHosts(getHosts(cluster.registryServers), getHosts(cluster.storeServers), outageNanos);
+    List<List<SimulatedHost>> groups =
+        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    boolean splitsRegistry = random.nextInt(4) == 0;
+    for (Server server : cluster.registryServers) {
+      (splitsRegistry ? pickElement(groups) : groups.getFirst()).add(server.getHost());
+    }
+    cluster.storeServers.forEach(
+        server -> groups.get(Math.min(random.nextInt(4), 2)).add(server.getHost()));
+    cluster.clientHosts.stream()
+        .filter(host -> host.getName().startsWith("reader") && random.nextBoolean())
+        .forEach(host -> pickElement(groups).add(host));
+    int cutPairs = random.nextInt(1, 8);
+    scheduler.schedule(
+        outageNanos * 2 / 3,
+        () -> {
+          for (int index = 0; index < groups.size(); index++) {
+            if ((cutPairs >> index & 1) != 0) {
+              separateHosts(
+                  groups.get(index),
+                  groups.get((index + 1) % groups.size()),
+                  limitDuration(durationNanos));
+            }
+          }
+        });
+  }
+
+  private void separateHosts(
+      List<SimulatedHost> first, List<SimulatedHost> second, long durationNanos) {
+    cutLinks(first, second, durationNanos);
+    cutLinks(second, first, durationNanos);
   }
 
   private void cutLinks(List<SimulatedHost> from, List<SimulatedHost> to, long durationNanos) {

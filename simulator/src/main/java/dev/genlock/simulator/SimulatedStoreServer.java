@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -217,6 +218,11 @@ final class SimulatedStoreServer implements Server {
 
   Address getPeerAddress() {
     return settings.peerAddress();
+  }
+
+  /** Returns the lease of the newest process. */
+  Lease getLease() {
+    return Objects.requireNonNull(newestLease.get());
   }
 
   /** Returns the epoch of the newest process's image. */

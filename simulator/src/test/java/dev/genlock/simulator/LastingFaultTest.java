@@ -47,7 +47,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "leader-cut-from-half-of-stores", withExceptions = AssertionError.class)
   void registryLeaderThatHalfOfTheStoresCannotReachIsReplaced() {
     assertWritesAfterCuttingTheLeaderFromThreeStores(3);
   }

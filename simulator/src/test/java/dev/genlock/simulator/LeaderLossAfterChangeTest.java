@@ -9,12 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's reads require the epoch of its last change, which the store nodes may still lack. */
 class LeaderLossAfterChangeTest extends SourceClusterFixture {
   @Test
-  @ExpectedToFail("leader-loss-after-view-promotion-stalls-reads")
   void readsOfTheChangingClientContinueDuringTheElection() {
     startCluster(3);
     Manifest manifest =

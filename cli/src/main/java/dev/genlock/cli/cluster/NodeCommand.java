@@ -10,8 +10,12 @@ import picocli.CommandLine.Parameters;
 /** Groups the commands that take store nodes out of service. */
 @Command(
     name = "node",
-    description = "Drain or remove a store node.",
-    subcommands = {NodeCommand.Drain.class, NodeCommand.Remove.class})
+    description = "Drain or remove a store node, or confirm that it has stopped.",
+    subcommands = {
+      NodeCommand.Drain.class,
+      NodeCommand.Remove.class,
+      NodeCommand.ConfirmStopped.class
+    })
 public final class NodeCommand {
   @Command(
       name = "drain",
@@ -42,6 +46,23 @@ public final class NodeCommand {
     protected void execute() {
       runChange(
           "/v1/nodes/" + GatewayClient.encode(nodeId) + "/remove", Map.of(), "remove " + nodeId);
+    }
+  }
+
+  @Command(
+      name = "confirm-stopped",
+      description =
+          "State that a failed store node no longer runs, so that no change waits for it. If it does run, it can serve outdated values.")
+  static final class ConfirmStopped extends ChangeCommand {
+    @Parameters(paramLabel = "ID", description = "The store node.")
+    String nodeId;
+
+    @Override
+    protected void execute() {
+      runChange(
+          "/v1/nodes/" + GatewayClient.encode(nodeId) + "/confirm-stopped",
+          Map.of(),
+          "record that " + nodeId + " has stopped");
     }
   }
 }

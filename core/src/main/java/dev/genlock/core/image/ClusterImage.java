@@ -47,11 +47,23 @@ public record ClusterImage(
     return node != null && node.live();
   }
 
+  /** Returns whether {@code process} is the current one of a node that is not marked failed. */
+  public boolean isLive(Roster.Reader process) {
+    NodeInfo node = nodes.get(process.nodeId());
+    return node != null && node.live() && node.incarnation() == process.incarnation();
+  }
+
   /** Returns the term whose members extend leases on this epoch. */
   public DelegateTerm getDelegateTerm() {
     return delegateTerms.isEmpty()
         ? new DelegateTerm(0, List.of())
         : delegateTerms.lastEntry().getValue();
+  }
+
+  /** Returns the terms that have an epoch of at least {@code fencedEpoch}, by first epoch. */
+  public PSortedMap<Long, DelegateTerm> listUnfencedTerms(long fencedEpoch) {
+    Long firstEpoch = delegateTerms.floorKey(fencedEpoch);
+    return firstEpoch == null ? delegateTerms : delegateTerms.tailMap(firstEpoch, true);
   }
 
   /** Returns the next image. {@code delta} must start at this epoch or hold a whole image. */

@@ -8,12 +8,12 @@ public final class LeaseTimes {
   /** A lease ends this long after the node noted the time of its request. */
   public static final long LEASE_NANOS = 3_000_000_000L;
 
-  /** No lease on an older epoch outlives the commit of an epoch by more than this. */
+  /** No lease on an older epoch outlives the confirmation of an epoch by more than this. */
   public static final long FENCE_NANOS = 3_100_000_000L;
 
   /**
    * A node reads its tables only this long after a request that the leader or a majority of
-   * witnesses granted.
+   * delegates granted.
    */
   public static final long READER_LEASE_NANOS = 1_200_000_000L;
 

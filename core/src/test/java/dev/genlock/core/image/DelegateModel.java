@@ -26,6 +26,7 @@ final class DelegateModel {
   enum Mutation {
     NONE,
     DELEGATE_GRANTS_OLDER_EPOCH,
+    DELEGATE_IGNORES_MISSED_FAILURE,
     SUCCESSOR_COUNTS_AS_DELEGATE,
     MINORITY_EXTENDS_LEASE,
     MAJORITY_EXTENDS_EPOCH_LEASE_WITHOUT_PLEDGES,
@@ -45,19 +46,28 @@ final class DelegateModel {
   }
 
   /** The incarnation of a process is its index in {@link #processes}. */
-  private record Image(long epoch, Set<Integer> liveProcesses, List<DelegateTerm> terms) {}
+  private record Image(
+      long epoch,
+      Set<Integer> liveProcesses,
+      Map<Integer, Long> failureEpochs,
+      List<DelegateTerm> terms) {}
 
   private record Report(long epoch, long pledgedEpoch, Set<Integer> grantees) {}
 
   private record Message(int dueStep, long order, Runnable delivery) {}
 
-  private record Query(Image image, int sentStep, Set<Integer> grants, Set<Integer> pledges) {}
+  private record Query(
+      Image image,
+      int sentStep,
+      Set<Integer> readerGrants,
+      Set<Integer> grants,
+      Set<Integer> pledges) {}
 
   private final class Store {
     final int id = processes.size();
     final int node;
     final Map<Integer, Integer> grantSteps = new HashMap<>();
-    Image received = new Image(0, Set.of(), List.of());
+    Image received = new Image(0, Set.of(), Map.of(), List.of());
     Image leased = received;
     boolean isRunning = true;
     int side;
@@ -87,7 +97,7 @@ final class DelegateModel {
   private final Map<Integer, Long> clearedEpochs = new HashMap<>();
   private final long[] confirmedEpochs = new long[STEP_COUNT];
   private final long[] committedEpochs = new long[STEP_COUNT];
-  private Image image = new Image(0, Set.of(), List.of());
+  private Image image = new Image(0, Set.of(), Map.of(), List.of());
   private long confirmedEpoch;
   private int step;
   private @Nullable String violation;
@@ -175,7 +185,7 @@ final class DelegateModel {
           failureEpochs.put(id, epoch);
         }
       }
-      image = new Image(epoch, live, chooseTerms(epoch, live));
+      image = new Image(epoch, live, Map.copyOf(failureEpochs), chooseTerms(epoch, live));
       for (Store process : processes) {
         Image pushed = image;
         if (random.nextBoolean()) {
@@ -217,7 +227,7 @@ final class DelegateModel {
     if (step - process.registryGrantStep > 1
         && known.liveProcesses.contains(process.id)
         && !known.terms.isEmpty()) {
-      Query query = new Query(known, step, new HashSet<>(), new HashSet<>());
+      Query query = new Query(known, step, new HashSet<>(), new HashSet<>(), new HashSet<>());
       for (DelegateTerm.Member member : getTerm(known).members()) {
         Store named = processes.get((int) member.incarnation());
         Store delegate =
@@ -248,9 +258,14 @@ final class DelegateModel {
 
   private void answerQuery(Store delegate, Store requester, Query query) {
     Image held = delegate.received;
-    if (held.epoch > query.image.epoch && mutation != Mutation.DELEGATE_GRANTS_OLDER_EPOCH) {
+    boolean coversEpoch =
+        held.epoch <= query.image.epoch || mutation == Mutation.DELEGATE_GRANTS_OLDER_EPOCH;
+    if (!coversEpoch) {
       send(delegate.id, requester.id, () -> receiveImage(requester, held));
-      return;
+      if (held.failureEpochs.getOrDefault(requester.id, 0L) > query.image.epoch
+          && mutation != Mutation.DELEGATE_IGNORES_MISSED_FAILURE) {
+        return;
+      }
     }
     delegate.grantSteps.put(requester.id, step);
     long pledgedEpoch = delegate.pledgedEpoch;
@@ -259,10 +274,13 @@ final class DelegateModel {
         delegate.id,
         requester.id,
         () -> {
-          requester.activatedEpoch = Math.max(requester.activatedEpoch, activatedEpoch);
-          query.grants.add(delegate.id);
-          if (pledgedEpoch >= getTerm(query.image).firstEpoch()) {
-            query.pledges.add(delegate.id);
+          query.readerGrants.add(delegate.id);
+          if (coversEpoch) {
+            requester.activatedEpoch = Math.max(requester.activatedEpoch, activatedEpoch);
+            query.grants.add(delegate.id);
+            if (pledgedEpoch >= getTerm(query.image).firstEpoch()) {
+              query.pledges.add(delegate.id);
+            }
           }
           countGrants(requester, query);
         });
@@ -276,7 +294,11 @@ final class DelegateModel {
     DelegateTerm term = getTerm(query.image);
     int majorityCount =
         term.getMajorityCount() - (mutation == Mutation.MINORITY_EXTENDS_LEASE ? 1 : 0);
-    if (process.received.epoch != query.image.epoch || query.grants.size() < majorityCount) {
+    if (process.received.epoch != query.image.epoch || query.readerGrants.size() < majorityCount) {
+      return;
+    }
+    if (query.grants.size() < majorityCount) {
+      extendLease(process, query.sentStep, false);
       return;
     }
     boolean isFull = query.grants.size() >= term.getFullQuorumCount();

@@ -138,6 +138,7 @@ class RoleMatrixTest {
       ADMIN DeclareComplete CollectGarbage Erase ExportErasures ImportErasures DropErasures
       ADMIN ExportCatalog GetCatalogPart UploadCatalogPart BeginRestore FinishRestore
       ADMIN DrainNode RemoveNode RecoverShard UpgradeCluster ReshardKeyspace CancelReshard PinKeyspace
+      ADMIN ConfirmNodeStopped
       """;
 
   /** Access, method, route and body. {@code ?} stands for {@code ?dry_run=true}. */
@@ -209,6 +210,7 @@ class RoleMatrixTest {
       ADMIN POST /v1/cluster/upgrade? {}
       ADMIN POST /v1/nodes/:id/drain? {}
       ADMIN POST /v1/nodes/:id/remove? {}
+      ADMIN POST /v1/nodes/:id/confirm-stopped? {}
       ADMIN POST /v1/keyspaces/:id/reshard? {'cancel':true}
       ADMIN POST /v1/keyspaces/:id/pin? {}
       ADMIN POST /v1/shards/:id/recover? {}

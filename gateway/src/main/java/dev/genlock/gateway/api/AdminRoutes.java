@@ -156,6 +156,10 @@ public final class AdminRoutes {
     router.addChange(
         "/v1/nodes/{id}/remove",
         callWithoutBody(request -> new AdminRequest.RemoveNode(request.getPathParameter("id"))));
+    router.addChange(
+        "/v1/nodes/{id}/confirm-stopped",
+        callWithoutBody(
+            request -> new AdminRequest.ConfirmNodeStopped(request.getPathParameter("id"))));
     router.addGet("/v1/keyspaces", List.of(), call(request -> new AdminRequest.GetKeyspaces()));
     router.addChange("/v1/keyspaces/{id}/reshard", call(AdminRoutes::parseReshard));
     router.addChange(

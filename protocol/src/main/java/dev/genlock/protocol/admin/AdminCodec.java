@@ -67,13 +67,17 @@ public final class AdminCodec {
         refusal.withMessage(message.substring(0, Math.min(message.length(), MAX_FAILURE_LENGTH))));
   }
 
+  public static boolean isFailure(byte[] reply) {
+    return reply.length > 0 && reply[0] == FAILURE_V1;
+  }
+
   /**
    * Returns the reply to {@code request}.
    *
    * @throws GenlockException if {@code bytes} hold a failure
    */
   public static <R> R decodeReply(AdminRequest<R> request, byte[] bytes) {
-    if (bytes.length > 0 && bytes[0] == FAILURE_V1) {
+    if (isFailure(bytes)) {
       throw MessageCodec.decodeReply(FAILURE_V1, bytes, 0, bytes.length, Refusal.class)
           .toException();
     }

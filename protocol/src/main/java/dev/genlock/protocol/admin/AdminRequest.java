@@ -788,6 +788,11 @@ public sealed interface AdminRequest<R> {
   record RemoveNode(String nodeId) implements MembershipChange {}
 
   /**
+   * States that the failed processes of a store node have ended, so that no change waits for them.
+   */
+  record ConfirmNodeStopped(String nodeId) implements MembershipChange {}
+
+  /**
    * Recovers a shard from the disks that remain, although acknowledged writes may be lost.
    *
    * @param discardUntrackedRows drops a source's rows that may be an undone load, instead of

@@ -1,16 +1,27 @@
 package dev.genlock.protocol.control;
 
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.protocol.transport.FrameType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Deltas that are too large for a lease grant. The leader encodes this record once and announces it
- * with {@link RegistryMessage.ImageOffer}. Each store node fetches the bytes in parts, and then
- * asks for a lease from the epoch that they lead to.
+ * Consecutive deltas, or one whole image. If they are too large for one message, the sender encodes
+ * this record once and announces it with {@link RegistryMessage.ImageOffer}. Each store node
+ * fetches the bytes in parts, and then asks for a lease from the epoch that they lead to.
+ *
+ * @param timelineId see {@link RegistryPosition}
  */
-public record ImageTransfer(List<ImageDelta> deltas) {
+public record ImageTransfer(List<ImageDelta> deltas, @Nullable String timelineId) {
   public static final int PART_BYTES = 64 << 10;
 
   /** The limit on a lease grant, and on the parts that a node has requested and not received. */
   public static final int WINDOW_BYTES = 4 * PART_BYTES;
+
+  /** Returns the frame of an {@link RegistryMessage.ImageUpdate}, or null if it is too large. */
+  public byte @Nullable [] tryEncodeUpdate() {
+    return MessageCodec.tryEncodeVersioned(
+        FrameType.MESSAGE, new RegistryMessage.ImageUpdate(this), WINDOW_BYTES);
+  }
 }

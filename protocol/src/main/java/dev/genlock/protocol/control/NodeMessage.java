@@ -116,17 +116,28 @@ public sealed interface NodeMessage {
   }
 
   /**
-   * Asks any registry node to extend the reader lease while the leader's grants are late. Answered
-   * by {@link RegistryMessage.WitnessGrant}, or not at all.
+   * Asks a lease delegate, on its peer port, to extend the leases on {@code epoch}. Answered by
+   * {@link RegistryMessage.DelegateGrant}. A delegate that has a later epoch sends the changes.
    */
-  record WitnessRequest(long requestId, String nodeId, long incarnation, long knownEpoch)
+  record DelegateQuery(long requestId, String clusterId, Roster.Reader process, long epoch)
       implements NodeMessage {}
 
   /**
-   * Sent by the registry leader to the other registry nodes, about processes that are failed at
-   * {@code epoch}. Answered by {@link RegistryMessage.WitnessReport}.
+   * Asks a lease delegate for the registry's reply to {@code GetManifest}. Answered by {@link
+   * RegistryMessage.AdminResult}, or not at all.
    */
-  record WitnessQuery(long epoch, List<Roster.Reader> processes) implements NodeMessage {}
+  record ManifestQuery(long requestId, String manifestId) implements NodeMessage {}
+
+  /**
+   * A delegate grants no lease on an epoch below {@code epoch}. It sends this with each heartbeat
+   * and for each new epoch, and gets no reply.
+   *
+   * @param pledgedEpoch the epoch at which it last pledged, or 0
+   * @param grantees the processes that it has granted a lease within the reader fence time
+   */
+  record DelegateReport(
+      Roster.Reader delegate, long epoch, long pledgedEpoch, List<Roster.Reader> grantees)
+      implements NodeMessage {}
 
   /** Asks any registry node for its {@link RegistryMessage.ClockReply}. */
   record ClockQuery(long sentNanos) implements NodeMessage {}

@@ -9,7 +9,7 @@ import dev.genlock.core.image.Watermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the registry sends to a store node. */
+/** What the registry, or a lease delegate, sends to a store node. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface RegistryMessage {
   /** The node must connect to {@code leader}, or to any other registry node if that is null. */
@@ -52,17 +52,24 @@ public sealed interface RegistryMessage {
   @SuppressWarnings("ArrayRecordComponent")
   record ImagePart(long transferId, int offset, byte[] bytes) implements RegistryMessage {}
 
-  /**
-   * One of the {@code witnessCount} registry nodes knows of no failure that the node has not seen.
-   */
-  record WitnessGrant(long requestId, Address witness, int witnessCount)
-      implements RegistryMessage {}
+  /** Committed changes, without a lease. The leader sends them to the delegates unasked. */
+  record ImageUpdate(ImageTransfer changes) implements RegistryMessage {}
 
   /**
-   * The processes that hold no reader lease from {@code witness}, and will get none under an image
-   * older than their failure.
+   * {@code delegate} knows of no failure that the requester has not seen.
+   *
+   * @param coversEpoch whether it knows of no later epoch either. Otherwise the grant counts only
+   *     for the reader lease.
+   * @param pledgedEpoch the epoch at which it last pledged, or 0
+   * @param activatedEpoch an epoch that a full quorum of pledged members has granted, or 0
    */
-  record WitnessReport(Address witness, long epoch, List<Roster.Reader> fenced)
+  record DelegateGrant(
+      long requestId,
+      Roster.Reader delegate,
+      boolean coversEpoch,
+      long pledgedEpoch,
+      long activatedEpoch,
+      long wallTimeMicros)
       implements RegistryMessage {}
 
   /**

@@ -55,7 +55,7 @@ public final class ReplicatedCatalog implements Catalog {
     this.host = host;
     this.rollbackWindow = rollbackWindow;
     stateMachine = new CatalogStateMachine(host);
-    admissionFence = new AdmissionFence(host.getLoop());
+    admissionFence = new AdmissionFence(host);
   }
 
   public CatalogStateMachine getStateMachine() {
@@ -66,10 +66,11 @@ public final class ReplicatedCatalog implements Catalog {
   public void onImageChanged(ClusterImage previous, ImageDelta delta) {
     Map<String, Deployment> deployments = previous.deployments();
     for (Deployment updated : delta.deployments().updated()) {
-      admissionFence.recordChange(updated.name(), deployments.get(updated.name()), updated);
+      admissionFence.recordChange(
+          delta.epoch(), updated.name(), deployments.get(updated.name()), updated);
     }
     for (String name : delta.deployments().removed()) {
-      admissionFence.recordChange(name, deployments.get(name), null);
+      admissionFence.recordChange(delta.epoch(), name, deployments.get(name), null);
     }
   }
 

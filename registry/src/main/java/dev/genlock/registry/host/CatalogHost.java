@@ -67,6 +67,20 @@ public interface CatalogHost {
   void runAfterBarrier(Runnable onPassed, Consumer<GenlockException> onFailure);
 
   /**
+   * Runs {@code onConfirmed} once no lease can start on an epoch below the present one, or else
+   * {@code onFailure} with UNAVAILABLE. Exactly one runs, possibly inline.
+   */
+  void runWhenConfirmed(Runnable onConfirmed, Consumer<GenlockException> onFailure);
+
+  /** Returns an epoch below which no lease lasts. It follows a confirmation by the fence time. */
+  long getFencedEpoch();
+
+  /** Returns why epochs are not being confirmed, or null. Valid on the leader. */
+  default @Nullable String describeFenceProblem() {
+    return null;
+  }
+
+  /**
    * Asks one store node for its status. The id that the request carries is ignored. {@code onReply}
    * runs exactly once, never inline, with null if the node is not connected or does not answer
    * within 2 s. A large cluster is asked a few nodes at a time.

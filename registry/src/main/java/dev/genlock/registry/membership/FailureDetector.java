@@ -52,6 +52,7 @@ public final class FailureDetector {
   private boolean congested;
   private long nowNanos;
   private long evaluatedNanos;
+  private long lastContactNanos;
   private long correlatedFailureEndNanos;
   private long failureDueNanos = NEVER;
 
@@ -60,7 +61,23 @@ public final class FailureDetector {
     nowNanos += observedNanos;
   }
 
+  /**
+   * Returns whether no store node is heard, and the delegates may be keeping all of them in
+   * service. The observation clock must then stand still: a failure could not be fenced, and would
+   * only evict the nodes once they are reachable again.
+   */
+  public boolean isIsolated(ClusterImage image) {
+    return nowNanos - lastContactNanos > FailureTimeouts.ONE_HEARTBEAT_NANOS
+        && !image.getDelegateTerm().members().isEmpty();
+  }
+
+  /** A process has asked to register. */
+  public void onRegistration() {
+    lastContactNanos = nowNanos;
+  }
+
   public void onHeartbeat(NodeInfo node, List<NodeMessage.Stall> reportedStalls) {
+    lastContactNanos = nowNanos;
     Observation observation = getObservation(node);
     if (observation.hasReceivedHeartbeat
         && nowNanos - observation.lastHeartbeatNanos > FailureTimeouts.TWO_HEARTBEATS_NANOS) {

@@ -85,6 +85,11 @@ public record NodeDirectory(
       }
       newProcessIds = newProcessIds.plus(request.nodeId(), ids);
       registeredIds.add(request.nodeId());
+      if (previous != null && previous.diskId().equals(request.diskId())) {
+        // The new process holds the lock of the directory that the previous one held.
+        Roster.Reader ended = new Roster.Reader(previous.id(), previous.incarnation());
+        DelegateTerms.markStopped(editor, member -> member.toProcess().equals(ended));
+      }
       editor.nodes.put(
           new NodeInfo(
               request.nodeId(),

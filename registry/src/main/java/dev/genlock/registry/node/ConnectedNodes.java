@@ -1,7 +1,9 @@
 package dev.genlock.registry.node;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -68,8 +70,9 @@ final class ConnectedNodes {
     newestHeartbeats.clear();
   }
 
-  /** The node has restarted, so its last figure describes another process. */
-  void clearMemoryUse(String nodeId) {
+  /** The node has restarted, so its connection and its last figure are another process's. */
+  void forgetProcess(String nodeId) {
+    connections.remove(nodeId);
     newestHeartbeats.remove(nodeId);
   }
 
@@ -105,6 +108,23 @@ final class ConnectedNodes {
         .forEach(requestId -> completeStatusCall(requestId, null));
     ProcessRef process = connection.getProcess();
     return process != null && connections.remove(process.nodeId(), connection);
+  }
+
+  /** Sends small {@code changes} to the delegates, whose reports the acknowledgement waits for. */
+  void sendToDelegates(ClusterImage image, ImageTransfer changes) {
+    List<NodeConnection> receivers =
+        image.delegateTerms().values().stream()
+            .flatMap(term -> term.members().stream())
+            .map(member -> connections.get(member.nodeId()))
+            // A grant has shown that the node's image is from this registry's history.
+            .filter(
+                connection -> connection != null && !connection.isNew() && connection.isWritable())
+            .distinct()
+            .toList();
+    byte[] frame = receivers.isEmpty() ? null : changes.tryEncodeUpdate();
+    if (frame != null) {
+      receivers.forEach(connection -> connection.sendFrame(frame));
+    }
   }
 
   /** Asks every node to renew its lease soon. */

@@ -2,6 +2,7 @@ package dev.genlock.registry.node;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeCapabilities;
@@ -9,6 +10,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.membership.DelegateTerms;
 import dev.genlock.registry.membership.FailureDetector;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.membership.ProcessRef;
@@ -48,6 +50,8 @@ final class Leader {
   /** The time in which a failed node that has returned finds a new leader. */
   private static final long CONTACT_DELAY_NANOS = 3_000_000_000L;
 
+  private static final long FENCE_LOG_INTERVAL_NANOS = 1_000_000_000L;
+  private static final long FENCE_POLL_NANOS = 5_000_000L;
   private static final int MAX_NAME_LENGTH = 255;
 
   /** Bounds the time for which one command delays the others. */
@@ -71,16 +75,23 @@ final class Leader {
 
   private final FailureDetector detector = new FailureDetector();
   private final EpochAcknowledgements acknowledgements = new EpochAcknowledgements();
+  private final EpochFence fence;
+  private final ReaderFencer readerFencer;
   private final PlacementPlanner planner;
   private final Map<String, Registration> registrations = new TreeMap<>();
   private final ProposalQueue proposals = new ProposalQueue();
   private final Set<String> pendingCommandKinds = new HashSet<>();
   private long tickNanos;
+  private long fenceLoggedNanos;
 
   /** The ticks until registrations and proposals are submitted again. */
   private int batchingTickCount;
 
   private boolean flushScheduled;
+  private boolean fencePollScheduled;
+  private boolean closed;
+  private long delegatesChosenEpoch;
+  private List<DelegateTerm.Member> chosenDelegates = List.of();
 
   Leader(
       EventLoop loop,
@@ -106,24 +117,27 @@ final class Leader {
             connectedNodes::getMemoryUsedBytes,
             () -> state.getNodeDirectory().getMinHeapBytes(state.getImage().nodes().keySet()),
             catalog::getReservedBytes);
+    fence = new EpochFence(loop, state);
+    readerFencer = new ReaderFencer(loop, fence);
     connectedNodes.clearMemoryUse();
     this.tickNanos = loop.getNanoTime();
+    fenceLoggedNanos = tickNanos;
   }
 
   /** Runs the periodic duties. */
-  void runTick(long fencedEpoch) {
+  void runTick() {
     long elapsedNanos = loop.getNanoTime() - tickNanos;
     tickNanos += elapsedNanos;
     batchingTickCount = Math.max(0, batchingTickCount - 1);
-    if (!proposer.isStalled()) {
+    ClusterImage image = state.getImage();
+    if (!proposer.isStalled() && !detector.isIsolated(image)) {
       detector.advanceTime(Math.min(elapsedNanos, MAX_TICK_GAP_NANOS));
     }
-    ClusterImage image = state.getImage();
     earlierFailedNanosByNodeId.keySet().removeIf(image::isLive);
     updateLiveness();
-    if (fencedEpoch > state.getFencedEpoch() && !isPending(Command.ClearDeparting.class)) {
-      submit(new Command.ClearDeparting(fencedEpoch));
-    }
+    advanceFence(image);
+    updateDelegates(image);
+    clearFencedReaders();
     if (!isPending(Command.ChangeShards.class)) {
       submitReshardStep(planner.planReshardStart(image));
     }
@@ -138,6 +152,73 @@ final class Leader {
       }
     }
     flushRequests();
+  }
+
+  /** Ends this period of leadership. */
+  void close() {
+    closed = true;
+    fence.failWaiters(Proposer.createCommitFailure());
+  }
+
+  /** Logs the fenced epoch at once if writes wait for it, and otherwise at a low rate. */
+  private void advanceFence(ClusterImage image) {
+    fence.advanceEpochs();
+    long epoch = fence.getFencedEpoch();
+    if (epoch > state.getFencedEpoch()
+        && (tickNanos - fenceLoggedNanos >= FENCE_LOG_INTERVAL_NANOS
+            || readerFencer.hasDepartureUpTo(image, epoch))) {
+      fenceLoggedNanos = tickNanos;
+      submitUnlessPending(new Command.AdvanceFence(epoch));
+    }
+  }
+
+  /**
+   * Starts a term for other members, or to end the pledges. That waits until the earlier terms can
+   * extend no lease, so that their number stays small.
+   */
+  private void updateDelegates(ClusterImage image) {
+    if (delegatesChosenEpoch != image.epoch()) {
+      delegatesChosenEpoch = image.epoch();
+      chosenDelegates = DelegateTerms.chooseMembers(image, state.getReplicationFactor());
+    }
+    DelegateTerm term = image.getDelegateTerm();
+    if (fence.getConfirmedEpoch() >= term.firstEpoch()
+        && (!chosenDelegates.equals(term.members()) || fence.hasPledgedMember(term))) {
+      submitUnlessPending(new Command.StartDelegateTerm(chosenDelegates));
+    }
+  }
+
+  /** Writes wait for the fence, so its end is polled more often than the tick. */
+  private void clearFencedReaders() {
+    Command clear = readerFencer.createClearCommand(state.getImage());
+    if (clear != null) {
+      submitUnlessPending(clear);
+    } else if (readerFencer.hasFailedReaders(state.getImage()) && !fencePollScheduled) {
+      fencePollScheduled = true;
+      loop.schedule(
+          FENCE_POLL_NANOS,
+          () -> {
+            fencePollScheduled = false;
+            if (!closed) {
+              clearFencedReaders();
+            }
+          });
+    }
+  }
+
+  void recordGrant(Roster.Reader process) {
+    readerFencer.recordGrant(process, state.getImage());
+  }
+
+  /** Only a grant shows that the epochs of {@code connection} are from this registry's history. */
+  void onDelegateReport(NodeConnection connection, NodeMessage.DelegateReport report) {
+    if (!connection.isNew()) {
+      fence.recordReport(report);
+    }
+  }
+
+  EpochFence getFence() {
+    return fence;
   }
 
   private void updateLiveness() {
@@ -208,7 +289,7 @@ final class Leader {
     }
   }
 
-  void submitUnlessPending(Command command) {
+  private void submitUnlessPending(Command command) {
     if (!isPending(command.getClass())) {
       submit(command);
     }
@@ -234,6 +315,7 @@ final class Leader {
       connection.send(new RegistryMessage.Rejected(rejection));
       return;
     }
+    detector.onRegistration();
     Registration registration = new Registration(connection, request);
     if (answerIfRegistered(registration)) {
       return;
@@ -327,6 +409,7 @@ final class Leader {
       submitReshardStep(
           planner.planReshardAdvance(
               state.getImage(),
+              fence.getFencedEpoch(),
               acknowledgements::hasAcknowledged,
               keyspace -> catalog.tryRecordSealedShards(keyspace, this::scheduleFlush)));
     }

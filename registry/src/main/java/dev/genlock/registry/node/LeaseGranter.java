@@ -3,11 +3,14 @@ package dev.genlock.registry.node;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.protocol.control.DeltaHistory;
+import dev.genlock.protocol.control.ImageTransfer;
+import dev.genlock.protocol.control.ImageTransfers;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.RegistryPosition;
-import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.HashMap;
@@ -23,10 +26,10 @@ final class LeaseGranter {
 
   private final RegistryState state;
   private final Proposer proposer;
-  private final ImageHistory history;
+  private final DeltaHistory history;
   private final ImageTransfers transfers;
   private final ClusterClock clock;
-  private final Witness witness;
+  private final Supplier<@Nullable Leader> findLeader;
   private final Supplier<List<Watermark>> listWatermarks;
   private final Map<Long, GrantFrame> framesByBaseEpoch = new HashMap<>();
   private RegistryPosition framePosition = RegistryPosition.NONE;
@@ -36,13 +39,13 @@ final class LeaseGranter {
   LeaseGranter(
       RegistryState state,
       Proposer proposer,
-      ImageHistory history,
+      DeltaHistory history,
       ImageTransfers transfers,
       ClusterClock clock,
-      Witness witness,
+      Supplier<@Nullable Leader> findLeader,
       Supplier<List<Watermark>> listWatermarks) {
     this.listWatermarks = listWatermarks;
-    this.witness = witness;
+    this.findLeader = findLeader;
     this.state = state;
     this.proposer = proposer;
     this.history = history;
@@ -64,7 +67,8 @@ final class LeaseGranter {
       connection.send(new RegistryMessage.Rejected(rejection));
       return;
     }
-    if (!connection.isWritable()) {
+    Leader leader = findLeader.get();
+    if (leader == null || !connection.isWritable()) {
       return;
     }
     RegistryPosition position =
@@ -82,12 +86,12 @@ final class LeaseGranter {
       List<ImageDelta> deltas = history.getDeltas(baseEpoch, image);
       frame = GrantFrame.tryEncode(image.epoch(), deltas, position.timelineId(), watermarks);
       if (frame == null) {
-        connection.send(transfers.startTransfer(deltas));
+        connection.send(transfers.startTransfer(new ImageTransfer(deltas, position.timelineId())));
         return;
       }
       framesByBaseEpoch.put(baseEpoch, frame);
     }
-    witness.recordGrant(new ProcessRef(request.nodeId(), request.incarnation()), image);
+    leader.recordGrant(new Roster.Reader(request.nodeId(), request.incarnation()));
     connection.sendGrant(image.epoch(), frame.getFrame(request.requestId(), clock.getTimeMicros()));
   }
 

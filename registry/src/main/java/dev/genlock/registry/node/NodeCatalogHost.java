@@ -130,6 +130,28 @@ record NodeCatalogHost(
   }
 
   @Override
+  public void runWhenConfirmed(Runnable onConfirmed, Consumer<GenlockException> onFailure) {
+    Leader leader = findLeader.get();
+    if (leader == null) {
+      onFailure.accept(Proposer.createCommitFailure());
+    } else {
+      leader.getFence().runWhenConfirmed(onConfirmed, onFailure);
+    }
+  }
+
+  @Override
+  public long getFencedEpoch() {
+    Leader leader = findLeader.get();
+    return leader == null ? state.getFencedEpoch() : leader.getFence().getFencedEpoch();
+  }
+
+  @Override
+  public @Nullable String describeFenceProblem() {
+    Leader leader = findLeader.get();
+    return leader == null ? null : leader.getFence().describeProblem();
+  }
+
+  @Override
   public void requestStatus(
       String nodeId,
       RegistryMessage.StatusRequest request,

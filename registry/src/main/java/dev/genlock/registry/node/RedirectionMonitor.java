@@ -3,13 +3,16 @@ package dev.genlock.registry.node;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A follower's evidence that the leader does not serve the store nodes, although it keeps its Raft
  * heartbeats up: its disk hangs, or they cannot reach it. A store node asks a follower only after
- * the leader has been silent, so repeated requests from most of them show that, and that this node
- * could serve them. Store nodes that are down cause no election.
+ * the leader has been silent, so repeated requests from most of them, or from most voters of a
+ * shard, show that, and that this node could serve them. Store nodes that are down cause no
+ * election.
  */
 final class RedirectionMonitor {
   private static final long MIN_DURATION_NANOS = 900_000_000L;
@@ -43,17 +46,17 @@ final class RedirectionMonitor {
     if (seriesByNodeId.isEmpty() || (backoffNanos > 0 && nowNanos - electionNanos < backoffNanos)) {
       return false;
     }
-    int unservedCount = 0;
+    Set<String> unservedIds = new HashSet<>();
     int servedCount = 0;
     for (NodeInfo node : image.nodes().values()) {
       Series series = seriesByNodeId.get(node.id());
       if (series != null && series.lastNanos - series.firstNanos >= MIN_DURATION_NANOS) {
-        unservedCount++;
+        unservedIds.add(node.id());
       } else if (node.live()) {
         servedCount++;
       }
     }
-    if (unservedCount <= servedCount) {
+    if (unservedIds.size() <= servedCount && !includesMajorityOfAShard(unservedIds, image)) {
       return false;
     }
     backoffNanos =
@@ -63,5 +66,17 @@ final class RedirectionMonitor {
     electionNanos = nowNanos;
     seriesByNodeId.clear();
     return true;
+  }
+
+  /** A sole voter does not count, or one node's faulty link would replace the leader. */
+  private static boolean includesMajorityOfAShard(Set<String> nodeIds, ClusterImage image) {
+    return nodeIds.size() > 1
+        && image.rosters().values().stream()
+            .anyMatch(
+                roster ->
+                    roster.voters().stream()
+                            .filter(voter -> nodeIds.contains(voter.nodeId()))
+                            .count()
+                        >= roster.getMajority());
   }
 }

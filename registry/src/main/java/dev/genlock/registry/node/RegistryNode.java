@@ -1,5 +1,6 @@
 package dev.genlock.registry.node;
 
+import dev.genlock.core.heap.RetainedSize;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterVersion;
@@ -8,6 +9,9 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.VersionRange;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.protocol.control.DeltaHistory;
+import dev.genlock.protocol.control.ImageTransfer;
+import dev.genlock.protocol.control.ImageTransfers;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
@@ -32,7 +36,6 @@ import dev.genlock.registry.time.ClockExchange;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +57,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class RegistryNode implements LogListener {
   static final long TICK_NANOS = 50_000_000L;
-  private static final long FENCE_POLL_NANOS = 5_000_000L;
+
+  /** The deltas may retain values that the image has replaced, up to this part of the heap. */
+  private static final int HISTORY_HEAP_DIVISOR = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(RegistryNode.class);
   private static final int MAX_HELD_MESSAGE_COUNT = 8192;
@@ -70,11 +75,11 @@ public final class RegistryNode implements LogListener {
   private final ClockExchange clockExchange;
   private final Proposer proposer;
   private final TransactionQueue transactions;
-  private final ImageHistory history;
+  private final DeltaHistory history;
+  private final FailureTimes failureTimes;
   private final ImageTransfers transfers;
   private final LeaseGranter leaseGranter;
-  private final Witness witness;
-  private final ReaderFencer readerFencer;
+
   private final ConnectedNodes connectedNodes;
   private final VoterDirectory voters;
   private final Catalog catalog;
@@ -92,7 +97,6 @@ public final class RegistryNode implements LogListener {
   private @Nullable LogMigration migration;
 
   private boolean takeoverPending;
-  private boolean fencePollScheduled;
 
   /** Creates a node that also runs its slow work on {@code loop}. */
   public RegistryNode(
@@ -133,25 +137,15 @@ public final class RegistryNode implements LogListener {
             clock,
             proposer,
             log.getMaxPartBytes());
-    history = new ImageHistory(loop, settings.capabilities().heapBytes());
-    witness = new Witness(loop, settings);
-    readerFencer =
-        new ReaderFencer(
-            loop,
-            network,
-            settings,
-            witness,
-            command -> {
-              if (leader != null) {
-                leader.submitUnlessPending(command);
-              }
-            });
+    history = new DeltaHistory(settings.capabilities().heapBytes() / HISTORY_HEAP_DIVISOR);
+    failureTimes = new FailureTimes(loop);
     connectedNodes = new ConnectedNodes(loop);
     transfers =
         new ImageTransfers(
             loop, imageEncoder, () -> connectedNodes.announceEpoch(getImage().epoch()));
     leaseGranter =
-        new LeaseGranter(state, proposer, history, transfers, clock, witness, this::listWatermarks);
+        new LeaseGranter(
+            state, proposer, history, transfers, clock, () -> leader, this::listWatermarks);
     voters = new VoterDirectory(loop, network, log, settings);
     catalog =
         createCatalog.apply(
@@ -274,14 +268,16 @@ public final class RegistryNode implements LogListener {
   }
 
   private void recordImageChange(ClusterImage previous, ImageDelta delta) {
-    history.record(delta, transfers.getOldestEpoch());
-    witness.recordDelta(delta);
+    history.record(delta, RetainedSize.measureBytes(delta), transfers.getOldestEpoch());
+    failureTimes.recordDelta(delta);
     catalog.onImageChanged(previous, delta);
     if (leader != null) {
+      connectedNodes.sendToDelegates(
+          getImage(), new ImageTransfer(List.of(delta), state.getTimelines().findCurrentId()));
       connectedNodes.announceEpoch(delta.epoch());
       delta.nodes().updated().stream()
           .filter(node -> node.incarnation() == delta.epoch())
-          .forEach(node -> connectedNodes.clearMemoryUse(node.id()));
+          .forEach(node -> connectedNodes.forgetProcess(node.id()));
     }
   }
 
@@ -309,8 +305,8 @@ public final class RegistryNode implements LogListener {
     state.installSnapshot(snapshot);
     checkClusterVersion();
     clock.observeCommittedTime(state.getClusterTimeMicros());
-    history.reset(state.getImage());
-    witness.recordSnapshot(state.getImage());
+    history.clear();
+    failureTimes.clear();
     catalog.onSnapshotInstalled();
   }
 
@@ -340,7 +336,9 @@ public final class RegistryNode implements LogListener {
     proposer.failAll();
     if (leader != null) {
       LOG.info("Stopped leading at epoch {}", getImage().epoch());
+      Leader deposed = leader;
       leader = null;
+      deposed.close();
       catalog.onLeadershipChanged(false);
     }
     for (NodeConnection connection : List.copyOf(storeConnections.values())) {
@@ -385,7 +383,7 @@ public final class RegistryNode implements LogListener {
       }
       // A store node without a timeline reads the history before it registers.
       case NodeMessage.Register _, NodeMessage.AdminCall _ -> !clock.confirmTime();
-      case NodeMessage.WitnessRequest _ -> !isNamedLeader();
+
       default -> false;
     };
   }
@@ -394,24 +392,14 @@ public final class RegistryNode implements LogListener {
     return settings.address().equals(leaderAddress);
   }
 
-  /**
-   * Returns false after voters were added, until this node restarts with their addresses.
-   * Majorities of two different lists need not intersect, so it then neither grants as a witness
-   * nor fences early.
-   */
-  private boolean hasConfiguredVoters() {
-    return new HashSet<>(voters.listVoters()).equals(new HashSet<>(settings.registryAddresses()));
-  }
-
   private void runTick() {
     loop.schedule(TICK_NANOS, this::runTick);
     proposer.appendHeldEntries();
     transactions.runTick();
     transfers.removeIdleTransfers();
-    long fencedEpoch = history.advanceFencedEpoch();
+
     if (leader != null) {
-      leader.runTick(fencedEpoch);
-      runFencer();
+      leader.runTick();
     } else if (isNamedLeader()) {
       startTakeover();
     } else if (redirections.tryStartElection(getImage(), loop.getNanoTime()) && isReady()) {
@@ -419,22 +407,6 @@ public final class RegistryNode implements LogListener {
           "Most store nodes get no answer from the registry leader {}; starting an election",
           leaderAddress);
       log.startElection();
-    }
-  }
-
-  /** Writes wait for the fence, so its end is polled more often than the tick. */
-  private void runFencer() {
-    if (leader == null || !hasConfiguredVoters()) {
-      return;
-    }
-    if (readerFencer.runTick(getImage()) && !fencePollScheduled) {
-      fencePollScheduled = true;
-      loop.schedule(
-          FENCE_POLL_NANOS,
-          () -> {
-            fencePollScheduled = false;
-            runFencer();
-          });
     }
   }
 
@@ -477,8 +449,7 @@ public final class RegistryNode implements LogListener {
             connectedNodes,
             catalog,
             settings.replacementDelay(),
-            history.getFailedDurationsNanos());
-    readerFencer.startLeading();
+            failureTimes.getFailedDurationsNanos());
     catalog.onLeadershipChanged(true);
     while (!heldMessages.isEmpty()) {
       HeldMessage held = heldMessages.removeFirst();
@@ -496,14 +467,6 @@ public final class RegistryNode implements LogListener {
               reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
       case NodeMessage.WallTimeReply reply ->
           clock.recordTieBreaker(reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros());
-      case NodeMessage.WitnessRequest request -> {
-        RegistryMessage.WitnessGrant grant =
-            hasConfiguredVoters() ? witness.tryGrant(request, getImage()) : null;
-        if (grant != null) {
-          connection.send(grant);
-        }
-      }
-      case NodeMessage.WitnessQuery query -> connection.send(witness.report(query, getImage()));
       case NodeMessage.ClockQuery query -> connection.send(createClockReply(query));
       case NodeMessage.CapabilitiesQuery _ ->
           connection.send(new RegistryMessage.CapabilitiesReport(settings.capabilities()));
@@ -521,6 +484,9 @@ public final class RegistryNode implements LogListener {
 
   private void handleLeaderMessage(NodeConnection connection, NodeMessage message) {
     if (leader == null) {
+      if (message instanceof NodeMessage.DelegateReport) {
+        return;
+      }
       if (!isNamedLeader()) {
         connection.send(new RegistryMessage.NotLeader(leaderAddress));
         switch (message) {
@@ -545,11 +511,12 @@ public final class RegistryNode implements LogListener {
         }
       }
       case NodeMessage.WorkFailed failure -> catalog.onWorkFailed(failure);
-      case NodeMessage.ImagePartRequest request -> transfers.sendPart(connection, request);
+      case NodeMessage.ImagePartRequest request -> transfers.sendPart(connection::send, request);
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
-      case NodeMessage.WitnessRequest _,
-          NodeMessage.WitnessQuery _,
+      case NodeMessage.DelegateReport report -> leader.onDelegateReport(connection, report);
+      case NodeMessage.DelegateQuery _,
+          NodeMessage.ManifestQuery _,
           NodeMessage.ClockQuery _,
           NodeMessage.WallTimeReply _,
           NodeMessage.CapabilitiesQuery _ -> {}

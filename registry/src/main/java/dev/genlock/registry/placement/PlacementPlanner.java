@@ -160,10 +160,11 @@ public final class PlacementPlanner {
    */
   public @Nullable ReshardStep planReshardAdvance(
       ClusterImage image,
+      long fencedEpoch,
       BiPredicate<Roster.Reader, Long> hasAcknowledged,
       Predicate<Keyspace> isProgressRecorded) {
     return reshardPlanner.planAdvance(
-        image, hasAcknowledged, isProgressRecorded, loop.getNanoTime());
+        image, fencedEpoch, hasAcknowledged, isProgressRecorded, loop.getNanoTime());
   }
 
   /** Returns the start of a reshard, or null. One starts only while the membership is settled. */

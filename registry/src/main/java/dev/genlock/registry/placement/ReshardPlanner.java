@@ -4,7 +4,6 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
-import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
@@ -47,6 +46,7 @@ final class ReshardPlanner {
   /** Returns the next phase change of a running reshard, if one is due. */
   @Nullable ReshardStep planAdvance(
       ClusterImage image,
+      long fencedEpoch,
       BiPredicate<Roster.Reader, Long> hasAcknowledged,
       Predicate<Keyspace> isProgressRecorded,
       long nowNanos) {
@@ -55,7 +55,7 @@ final class ReshardPlanner {
       if (reshard == null) {
         continue;
       }
-      // This leader saw the phase only after it committed, so the wait is never too short.
+
       long elapsedNanos =
           nowNanos
               - firstSeenNanosByPhaseEpoch.computeIfAbsent(reshard.phaseEpoch(), _ -> nowNanos);
@@ -74,7 +74,7 @@ final class ReshardPlanner {
                         ? Reshard.Phase.COPYING
                         : Reshard.Phase.SEALED;
             case SWITCHED ->
-                elapsedNanos >= LeaseTimes.FENCE_NANOS
+                fencedEpoch >= reshard.phaseEpoch()
                         || haveOldReadersStopped(image, reshard, hasAcknowledged)
                     ? null
                     : Reshard.Phase.SWITCHED;

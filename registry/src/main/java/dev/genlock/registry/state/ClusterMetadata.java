@@ -6,7 +6,7 @@ import dev.genlock.registry.membership.NodeDirectory;
  * The replicated state that is neither in the image nor in the catalog.
  *
  * @param clusterId the empty string before the first transaction
- * @param fencedEpoch the highest epoch whose departing readers were cleared
+ * @param fencedEpoch an epoch below which no lease lasts
  * @param lastShardId the highest id of a removed shard, or 0
  */
 public record ClusterMetadata(

@@ -1,5 +1,6 @@
 package dev.genlock.registry.state;
 
+import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.host.CatalogCommand;
@@ -29,8 +30,11 @@ public sealed interface Command {
   /** Applies the proposals of primaries. */
   record EditRosters(List<RosterEdit> edits) implements Command {}
 
-  /** States that a fence time has passed since {@code fencedEpoch} committed. */
-  record ClearDeparting(long fencedEpoch) implements Command {}
+  /** Makes {@code members} the lease delegates. */
+  record StartDelegateTerm(List<DelegateTerm.Member> members) implements Command {}
+
+  /** States that no lease on an epoch below {@code fencedEpoch} lasts. */
+  record AdvanceFence(long fencedEpoch) implements Command {}
 
   /**
    * States that {@code processes} no longer read the shards that they had left by {@code epoch}.

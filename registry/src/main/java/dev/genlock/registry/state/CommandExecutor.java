@@ -9,6 +9,7 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.registry.catalog.tables.CatalogTables;
+import dev.genlock.registry.membership.DelegateTerms;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.roster.RosterProposals;
 import dev.genlock.registry.roster.RosterRepair;
@@ -75,7 +76,9 @@ public final class CommandExecutor {
           NodeDirectory.setLiveness(editor, command.failed(), command.returned());
       case Command.EditRosters command ->
           command.edits().forEach(new RosterProposals(editor, replicationFactor)::applyEdit);
-      case Command.ClearDeparting command -> {
+      case Command.StartDelegateTerm command ->
+          DelegateTerms.startTerm(editor, command.members(), fencedEpoch);
+      case Command.AdvanceFence command -> {
         fencedEpoch = Math.max(fencedEpoch, command.fencedEpoch());
         new RosterRepair(editor).clearDeparting(member -> member.epoch() <= fencedEpoch);
       }

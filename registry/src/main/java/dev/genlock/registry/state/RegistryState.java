@@ -37,7 +37,7 @@ public final class RegistryState {
     return clusterTimeMicros;
   }
 
-  /** Returns the highest epoch whose departing readers were cleared. */
+  /** Returns an epoch below which no lease lasts. */
   public long getFencedEpoch() {
     return current.metadata().fencedEpoch();
   }

@@ -4,6 +4,7 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Roster;
 import dev.genlock.registry.catalog.tables.CatalogTables;
 import dev.genlock.registry.host.CommandHost;
+import dev.genlock.registry.membership.DelegateTerms;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.ShardAllocator;
@@ -63,6 +64,7 @@ public final class WorkingState implements CommandHost {
 
   @Override
   public void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader survivor) {
+    DelegateTerms.markVotersStopped(editor, shardId);
     new RosterRepair(editor).forceRecovery(shardId, survivor);
   }
 

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -92,6 +93,7 @@ final class FakeHost implements CatalogHost, CommandHost {
   int requestedShardCount;
   long registryHeapBytes = 2L << 30;
   private ClusterImage image;
+  private long fencedEpoch;
   private CatalogTables tables = CatalogTables.EMPTY;
 
   FakeHost() {
@@ -138,6 +140,8 @@ final class FakeHost implements CatalogHost, CommandHost {
         deltas.add(editor.toDelta());
         image = image.apply(deltas.getFirst());
         catalog.onImageChanged(base.image(), deltas.getFirst());
+        long epoch = image.epoch();
+        loop.schedule(LeaseTimes.FENCE_NANOS, () -> fencedEpoch = epoch);
       }
       return reply;
     } finally {
@@ -413,5 +417,15 @@ final class FakeHost implements CatalogHost, CommandHost {
   @Override
   public Map<String, Long> getReshardReservedBytes() {
     return reshardReservedBytes;
+  }
+
+  @Override
+  public void runWhenConfirmed(Runnable onConfirmed, Consumer<GenlockException> onFailure) {
+    onConfirmed.run();
+  }
+
+  @Override
+  public long getFencedEpoch() {
+    return fencedEpoch;
   }
 }

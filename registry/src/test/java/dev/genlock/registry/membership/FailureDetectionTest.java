@@ -2,7 +2,6 @@ package dev.genlock.registry.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.core.image.Address;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -49,24 +48,6 @@ class FailureDetectionTest {
     registry.loop.runUntil(100, () -> !hasNoDeparting());
 
     assertThat(registry.loop.runUntil(3300, this::hasNoDeparting)).isGreaterThanOrEqualTo(3090);
-  }
-
-  @Test
-  void nodeThatLacksTheAddressesOfAddedVotersNeitherWitnessesNorFencesEarly() {
-    FakeStoreNode store = registry.stores.get("n1");
-    NodeMessage request =
-        new NodeMessage.WitnessRequest(1, "n1", store.getIncarnation(), store.getImage().epoch());
-    store.sendMessage(request);
-    registry.voterAddresses =
-        List.of(TestRegistry.ADDRESS, new Address("added", 1), new Address("added", 2));
-    store.sendMessage(request);
-    registry.stores.get("n0").kill();
-
-    long detectionMillis = registry.loop.runUntil(600, () -> !registry.isLive("n0"));
-    long fenceMillis = registry.loop.runUntil(4000 - detectionMillis, this::hasNoDeparting);
-
-    assertThat(fenceMillis).isGreaterThanOrEqualTo(3090);
-    assertThat(store.getReceived(RegistryMessage.WitnessGrant.class)).hasSize(1);
   }
 
   @Test

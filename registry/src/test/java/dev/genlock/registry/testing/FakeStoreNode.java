@@ -42,6 +42,10 @@ public final class FakeStoreNode implements Connection {
 
   public Function<Roster, ShardLoad> getShardLoad = _ -> new ShardLoad(0, 0, 0);
 
+  /** What it reports as a lease delegate. */
+  public long pledgedEpoch;
+
+  public List<Roster.Reader> grantees = List.of();
   public long wallErrorMicros;
   private final TestRegistry registry;
   private final NodeMessage.Register registration;
@@ -154,10 +158,22 @@ public final class FakeStoreNode implements Connection {
       return;
     }
     requestLease();
+    sendDelegateReport();
     if (followsTargets) {
       image.rosters().values().stream()
           .filter(roster -> roster.primary().equals(registration.nodeId()))
           .forEach(this::proposeTarget);
+    }
+  }
+
+  private void sendDelegateReport() {
+    if (!silent) {
+      sendMessage(
+          new NodeMessage.DelegateReport(
+              new Roster.Reader(registration.nodeId(), incarnation),
+              image.epoch(),
+              pledgedEpoch,
+              grantees));
     }
   }
 
@@ -186,7 +202,17 @@ public final class FakeStoreNode implements Connection {
         for (ImageDelta delta : grant.deltas()) {
           image = delta.epoch() > image.epoch() ? image.apply(delta) : image;
         }
+        if (!grant.deltas().isEmpty()) {
+          sendDelegateReport();
+        }
       }
+      case RegistryMessage.ImageUpdate update when !silent ->
+          sendMessage(
+              new NodeMessage.DelegateReport(
+                  new Roster.Reader(registration.nodeId(), incarnation),
+                  update.changes().deltas().getLast().epoch(),
+                  pledgedEpoch,
+                  grantees));
       case RegistryMessage.StatusRequest request when !silent ->
           sendMessage(new NodeMessage.StatusReply(request.requestId(), 0, 1, createStatus()));
       case RegistryMessage.WallTimeQuery query when !silent ->

@@ -41,9 +41,13 @@ final class ImageDownload {
     return bytes;
   }
 
+  boolean isStalled() {
+    return loop.getNanoTime() - progressNanos >= RETRY_NANOS;
+  }
+
   /** Requests the first missing parts, unless one has arrived or was requested recently. */
   void requestPartsIfStalled() {
-    if (loop.getNanoTime() - progressNanos >= RETRY_NANOS) {
+    if (isStalled()) {
       progressNanos = loop.getNanoTime();
       nextPart = 0;
       for (int count = 0; count < WINDOW_PART_COUNT; count++) {

@@ -3,6 +3,7 @@ package dev.genlock.store.lease;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.protocol.control.DeltaHistory;
 import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -22,15 +23,20 @@ import org.slf4j.LoggerFactory;
 final class ImageReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(ImageReceiver.class);
 
+  /** The history holds deltas with this many changed deployments, and at least one each. */
+  private static final int MAX_HISTORY_WEIGHT = 2000;
+
   private final EventLoop loop;
   private final Executor decoder;
-  private final Runnable onTransferApplied;
+  private final Runnable onChangesApplied;
+  private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_WEIGHT);
+  private @Nullable String timelineId;
   private Received received = new Received(ClusterImage.EMPTY, List.of());
   private @Nullable ImageDownload download;
   private boolean decoding;
 
   /** An image, and the deltas that lead to it from the leased one. */
-  record Received(ClusterImage image, List<ImageDelta> deltas) {
+  private record Received(ClusterImage image, List<ImageDelta> deltas) {
     /** Skips the deltas that are outdated or do not connect. */
     Received withDeltas(List<ImageDelta> newDeltas) {
       ClusterImage next = image;
@@ -48,41 +54,100 @@ final class ImageReceiver {
     }
   }
 
-  ImageReceiver(EventLoop loop, Executor decoder, Runnable onTransferApplied) {
+  /** {@code onChangesApplied} runs after changes that came without a lease. */
+  ImageReceiver(EventLoop loop, Executor decoder, Runnable onChangesApplied) {
     this.loop = loop;
     this.decoder = decoder;
-    this.onTransferApplied = onTransferApplied;
+    this.onChangesApplied = onChangesApplied;
   }
 
   long getEpoch() {
     return received.image.epoch();
   }
 
-  /** Returns what {@code grant} is a lease on, or null if deltas before its own are missing. */
-  @Nullable Received acceptGrant(RegistryMessage.LeaseGrant grant) {
-    Received granted = received.withDeltas(grant.deltas());
-    if (granted.image.epoch() < grant.epoch()) {
-      return null;
-    }
-    if (granted.image.epoch() > getEpoch()) {
-      download = null;
-    }
-    received = new Received(granted.image, List.of());
-    return granted;
+  ClusterImage getImage() {
+    return received.image;
   }
 
-  /** {@code send} reaches the registry node that made the offer. */
-  void handleOffer(RegistryMessage.ImageOffer offer, Consumer<NodeMessage> send) {
+  /** Returns the timeline of the received image; see {@code RegistryPosition}. */
+  @Nullable String getTimelineId() {
+    return timelineId;
+  }
+
+  DeltaHistory getHistory() {
+    return history;
+  }
+
+  /** Returns whether the received image is the one of {@code grant}, after adding its deltas. */
+  boolean applyGrant(RegistryMessage.LeaseGrant grant) {
+    setReceived(received.withDeltas(grant.deltas()), grant.timelineId());
+    if (getEpoch() != grant.epoch()) {
+      return false;
+    }
+    timelineId = grant.timelineId();
+    return true;
+  }
+
+  /** Returns the deltas from the leased image to the received one, which is leased from now on. */
+  List<ImageDelta> takeDeltas() {
+    List<ImageDelta> deltas = received.deltas;
+    received = new Received(received.image, List.of());
+    return deltas;
+  }
+
+  /**
+   * Handles an update, offer or part, and ignores other messages.
+   *
+   * @param isFromRegistry whether an offer replaces a download in progress. Several delegates offer
+   *     the same changes.
+   * @param send reaches the sender of {@code message}
+   */
+  void handleMessage(RegistryMessage message, boolean isFromRegistry, Consumer<NodeMessage> send) {
+    switch (message) {
+      case RegistryMessage.ImageUpdate(ImageTransfer changes) -> {
+        if (setReceived(received.withDeltas(changes.deltas()), changes.timelineId())) {
+          onChangesApplied.run();
+        }
+      }
+      case RegistryMessage.ImageOffer offer -> handleOffer(offer, isFromRegistry, send);
+      case RegistryMessage.ImagePart part -> handlePart(part);
+      default -> {}
+    }
+  }
+
+  /** Returns false if {@code next} is not newer. */
+  private boolean setReceived(Received next, @Nullable String nextTimelineId) {
+    long previousEpoch = getEpoch();
+    if (next.image.epoch() <= previousEpoch) {
+      return false;
+    }
+    for (ImageDelta delta : next.deltas) {
+      if (delta.epoch() > previousEpoch && delta.fromEpoch() == 0) {
+        history.clear();
+      } else if (delta.epoch() > previousEpoch) {
+        history.record(delta, 1L + delta.deployments().updated().size(), Long.MAX_VALUE);
+      }
+    }
+    received = next;
+    timelineId = nextTimelineId;
+    download = null;
+    return true;
+  }
+
+  private void handleOffer(
+      RegistryMessage.ImageOffer offer, boolean isFromRegistry, Consumer<NodeMessage> send) {
     if (decoding || !connects(offer.fromEpoch(), offer.epoch(), received.image)) {
       return;
     }
-    if (download == null || download.getTransferId() != offer.transferId()) {
+    if (download == null
+        || (download.getTransferId() != offer.transferId()
+            && (isFromRegistry || download.isStalled()))) {
       download = new ImageDownload(loop, offer, send);
     }
     download.requestPartsIfStalled();
   }
 
-  void handlePart(RegistryMessage.ImagePart part) {
+  private void handlePart(RegistryMessage.ImagePart part) {
     if (download != null && download.addPart(part)) {
       byte[] bytes = download.getBytes();
       Received base = received;
@@ -94,15 +159,16 @@ final class ImageReceiver {
 
   private void decodeTransfer(byte[] bytes, Received base) {
     try {
-      List<ImageDelta> deltas = MessageCodec.decode(bytes, ImageTransfer.class).deltas();
+      ImageTransfer changes = MessageCodec.decode(bytes, ImageTransfer.class);
+      List<ImageDelta> deltas = changes.deltas();
       Received result = base.withDeltas(deltas);
       loop.execute(
           () -> {
             decoding = false;
             boolean isBaseCurrent =
                 getEpoch() == base.image.epoch() && received.deltas.size() == base.deltas.size();
-            received = isBaseCurrent ? result : received.withDeltas(deltas);
-            onTransferApplied.run();
+            setReceived(isBaseCurrent ? result : received.withDeltas(deltas), changes.timelineId());
+            onChangesApplied.run();
           });
     } catch (RuntimeException e) {
       LOG.error("cannot decode the registry's image; fetching it again", e);

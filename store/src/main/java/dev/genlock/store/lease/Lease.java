@@ -11,6 +11,7 @@ import dev.genlock.core.image.TimeLimits;
  * @param readerDeadlineNanos until when commits are certain to wait for this process, so that its
  *     tables are current
  * @param requestSuspendedNanos the total suspension time when the last granted request was sent
+ * @param registryEndMicros the cluster time at which the lease would end without the delegates
  */
 public record Lease(
     long epoch,
@@ -19,7 +20,8 @@ public record Lease(
     long anchorNanos,
     long anchorClusterTimeMicros,
     long requestSuspendedNanos,
-    Watermarks watermarks) {
+    Watermarks watermarks,
+    long registryEndMicros) {
   /** Creates a lease without watermarks. */
   public Lease(
       long epoch,
@@ -35,7 +37,8 @@ public record Lease(
         anchorNanos,
         anchorClusterTimeMicros,
         requestSuspendedNanos,
-        Watermarks.EMPTY);
+        Watermarks.EMPTY,
+        Long.MAX_VALUE);
   }
 
   public boolean isValid(long leaseNowNanos) {
@@ -48,6 +51,14 @@ public record Lease(
 
   public long getClusterTimeMicros(long nowNanos) {
     return anchorClusterTimeMicros + (nowNanos - anchorNanos) / 1000;
+  }
+
+  /**
+   * Returns the cluster time by which rows may be removed at {@code nowMicros}. It stands still
+   * while the registry is unreachable, because that may have lengthened a retention.
+   */
+  public long limitRemovalTimeMicros(long nowMicros) {
+    return Math.min(nowMicros, registryEndMicros);
   }
 
   /** Returns whether the estimate of cluster time may be behind by more than clocks may differ. */
@@ -63,7 +74,8 @@ public record Lease(
         anchorNanos,
         anchorClusterTimeMicros,
         suspendedNanos,
-        watermarks);
+        watermarks,
+        registryEndMicros);
   }
 
   Lease withWatermarks(Watermarks newWatermarks) {
@@ -74,7 +86,8 @@ public record Lease(
         anchorNanos,
         anchorClusterTimeMicros,
         requestSuspendedNanos,
-        newWatermarks);
+        newWatermarks,
+        registryEndMicros);
   }
 
   /**
@@ -105,8 +118,35 @@ public record Lease(
             nowNanos,
             clusterTimeMicros,
             requestSuspendedNanos,
-            watermarks)
+            watermarks,
+            grantedClusterTimeMicros + LeaseTimes.LEASE_NANOS / 1000)
         .extendReading(sentNanos);
+  }
+
+  /** Returns the lease on the same epoch with another estimate of cluster time. */
+  Lease withClusterTime(long nowNanos, long clusterTimeMicros) {
+    return new Lease(
+        epoch,
+        deadlineNanos,
+        readerDeadlineNanos,
+        nowNanos,
+        clusterTimeMicros,
+        requestSuspendedNanos,
+        watermarks,
+        registryEndMicros);
+  }
+
+  /** Returns the lease on {@code newEpoch}, which ends no earlier than {@code minDeadlineNanos}. */
+  Lease withEpoch(long newEpoch, long minDeadlineNanos) {
+    return new Lease(
+        newEpoch,
+        getLater(deadlineNanos, minDeadlineNanos),
+        readerDeadlineNanos,
+        anchorNanos,
+        anchorClusterTimeMicros,
+        requestSuspendedNanos,
+        watermarks,
+        registryEndMicros);
   }
 
   Lease extendReading(long sentNanos) {
@@ -117,7 +157,8 @@ public record Lease(
         anchorNanos,
         anchorClusterTimeMicros,
         requestSuspendedNanos,
-        watermarks);
+        watermarks,
+        registryEndMicros);
   }
 
   private static long getLater(long firstNanos, long secondNanos) {

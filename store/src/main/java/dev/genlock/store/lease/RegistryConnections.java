@@ -78,10 +78,6 @@ final class RegistryConnections {
     }
   }
 
-  void sendToAll(NodeMessage message) {
-    addresses.forEach(address -> sendTo(address, message));
-  }
-
   void sendTo(Address address, NodeMessage message) {
     sendOn(channels, address, message);
   }
@@ -139,8 +135,7 @@ final class RegistryConnections {
       }
       // A node sends these messages even if it cannot lead.
       waiting &=
-          message instanceof RegistryMessage.WitnessGrant
-              || message instanceof RegistryMessage.ClockReply
+          message instanceof RegistryMessage.ClockReply
               || message instanceof RegistryMessage.WallTimeQuery
               || message instanceof RegistryMessage.StatusRequest;
       if (!(message instanceof RegistryMessage.NotLeader redirection)) {

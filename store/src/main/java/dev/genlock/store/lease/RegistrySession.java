@@ -5,14 +5,18 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.RegistryPosition;
+import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -21,16 +25,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One process's relationship with the registry: it registers, renews the lease, keeps the image,
- * and relays administrative calls. The image advances only together with a lease on it.
+ * and relays administrative calls. The image advances only together with a lease on it. While the
+ * registry is late, the {@link DelegateSession} supplies both.
  */
 public final class RegistrySession {
   private static final long MIN_REQUEST_INTERVAL_NANOS = 10_000_000;
   private static final long RETRY_NANOS = 50_000_000;
 
+  /** The registry is late once its last grant is older than this, which a timely one prevents. */
+  private static final long LATE_GRANT_AGE_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS * 3 / 2;
+
   /**
-   * Witnesses are asked once the reader lease is older than this, which a timely grant prevents.
+   * Requests to a registry that is down are frequent, and only some of them query the delegates.
    */
-  private static final long WITNESS_DELAY_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS * 3 / 2;
+  private static final long MIN_QUERY_INTERVAL_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS * 3 / 4;
+
+  /** A caller that waits for a renewal makes the node query the delegates after this long. */
+  private static final long WAITER_QUERY_DELAY_NANOS = 30_000_000;
 
   private static final long RENEWAL_TIMEOUT_NANOS = 2_000_000_000L;
   private static final long ADMIN_TIMEOUT_NANOS = 60_000_000_000L;
@@ -41,15 +52,13 @@ public final class RegistrySession {
   private final RegistryConnections connections;
   private final ImageReceiver receiver;
   private final ReferenceClocks referenceClocks;
-
-  /** On the lease clock. */
-  private record SendTime(long leaseNanos, long suspendedNanos) {}
+  private final DelegateSession delegates;
 
   private final TreeMap<Long, SendTime> sendTimesByRequestId = new TreeMap<>();
 
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
-  private final WitnessGrants witnessGrants = new WitnessGrants();
+
   private volatile ClusterImage image = ClusterImage.EMPTY;
   private volatile RegistryPosition position = RegistryPosition.NONE;
   private final SavedLayout savedLayout = new SavedLayout(() -> image.epoch());
@@ -60,6 +69,16 @@ public final class RegistrySession {
   private String clusterId = "";
   private long nextRequestId;
   private long lastRequestNanos;
+
+  /** When the last request that the registry granted was sent, on the lease clock. */
+  private long registryGrantNanos;
+
+  private long nextQueryNanos;
+
+  /** When the last request was sent, and the first after a long pause, on the lease clock. */
+  private long runningNanos;
+
+  private long resumedNanos;
   private boolean started;
   private long timerDeadlineNanos;
   private EventLoop.@Nullable Timer timer;
@@ -81,8 +100,17 @@ public final class RegistrySession {
   private record RenewalWaiter(
       long firstRequestId, long sufficientEpoch, long deadlineNanos, Consumer<Boolean> callback) {}
 
+  /**
+   * A relayed request.
+   *
+   * @param address null if only the delegates were asked
+   * @param manifestId not null if it asks for a manifest at the registry
+   */
   private record AdminCall(
-      Address address, long deadlineNanos, Consumer<byte @Nullable []> callback) {}
+      @Nullable Address address,
+      @Nullable String manifestId,
+      long deadlineNanos,
+      Consumer<byte @Nullable []> callback) {}
 
   public RegistrySession(
       EventLoop loop,
@@ -94,11 +122,23 @@ public final class RegistrySession {
     this.loop = loop;
     this.registration = registration;
     this.listener = listener;
-    receiver = new ImageReceiver(loop, imageDecoder, this::renewSoon);
+    receiver = new ImageReceiver(loop, imageDecoder, this::handleChangesWithoutLease);
+    delegates =
+        new DelegateSession(
+            loop,
+            imageDecoder,
+            network,
+            receiver,
+            Objects.requireNonNull(registration.capabilities()).heapBytes(),
+            new DelegateOwner());
     self = new Roster.Reader(registration.nodeId(), 0);
     nextRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     lastRequestNanos = loop.getNanoTime();
+    nextQueryNanos = lastRequestNanos;
     long leaseNowNanos = loop.getLeaseNanoTime();
+    registryGrantNanos = leaseNowNanos;
+    runningNanos = leaseNowNanos;
+    resumedNanos = leaseNowNanos - LeaseTimes.LEASE_NANOS;
     lease = new Lease(0, leaseNowNanos, leaseNowNanos, lastRequestNanos, 0, 0);
     connections =
         new RegistryConnections(
@@ -113,7 +153,7 @@ public final class RegistrySession {
 
               @Override
               public void onLost(Address address) {
-                failAdminCalls(call -> call.address.equals(address));
+                failAdminCalls(call -> address.equals(call.address));
                 scheduleRequest(RETRY_NANOS);
               }
             });
@@ -201,6 +241,12 @@ public final class RegistrySession {
     connections.send(message);
   }
 
+  /** Handles a {@code FrameType.MESSAGE} frame that another store process sent to the peer port. */
+  public void handlePeerFrame(Connection connection, byte[] buffer, int offset, int length) {
+    delegates.handleRequest(
+        connection, MessageCodec.decodeFrame(buffer, offset, length, NodeMessage.class));
+  }
+
   /** Sends the next lease request early. */
   public void renewSoon() {
     scheduleRequest(MIN_REQUEST_INTERVAL_NANOS);
@@ -227,10 +273,29 @@ public final class RegistrySession {
 
   /** Relays a request. {@code callback} receives the reply, or null if the outcome is unknown. */
   public void callAdmin(byte[] request, Consumer<byte @Nullable []> callback) {
+    String manifestId = ManifestCache.findRequestedId(request);
+    if (manifestId != null && isRegistryLate()) {
+      requestManifestFromDelegates(manifestId, callback);
+    } else {
+      callRegistry(request, manifestId, callback);
+    }
+  }
+
+  private void callRegistry(
+      byte[] request, @Nullable String manifestId, Consumer<byte @Nullable []> callback) {
     long requestId = nextRequestId++;
     Address address = connections.sendAdminCall(new NodeMessage.AdminCall(requestId, request));
     adminCalls.put(
-        requestId, new AdminCall(address, loop.getNanoTime() + ADMIN_TIMEOUT_NANOS, callback));
+        requestId,
+        new AdminCall(address, manifestId, loop.getNanoTime() + ADMIN_TIMEOUT_NANOS, callback));
+  }
+
+  private void requestManifestFromDelegates(
+      String manifestId, Consumer<byte @Nullable []> callback) {
+    long requestId = nextRequestId++;
+    adminCalls.put(
+        requestId, new AdminCall(null, null, loop.getNanoTime() + LATE_GRANT_AGE_NANOS, callback));
+    delegates.requestManifest(requestId, manifestId);
   }
 
   /** Makes the next request follow the last one by at most {@code intervalNanos}. */
@@ -254,6 +319,10 @@ public final class RegistrySession {
     long leaseNowNanos = now + loop.getSuspendedNanos();
     timer = null;
     lastRequestNanos = now;
+    if (leaseNowNanos - runningNanos > LeaseTimes.LEASE_NANOS) {
+      resumedNanos = leaseNowNanos;
+    }
+    runningNanos = leaseNowNanos;
     scheduleRequest(LeaseTimes.RENEWAL_INTERVAL_NANOS);
     if (hasGrantSinceHistoryCheck && !lease.isValid(leaseNowNanos)) {
       beginHistoryCheck();
@@ -266,36 +335,90 @@ public final class RegistrySession {
       long requestId = nextRequestId++;
       sendTimesByRequestId
           .values()
-          .removeIf(sent -> leaseNowNanos - sent.leaseNanos > 10 * LeaseTimes.LEASE_NANOS);
-      SendTime sendTime = new SendTime(leaseNowNanos, leaseNowNanos - now);
-      sendTimesByRequestId.put(requestId, sendTime);
-      connections.sendHeartbeat(listener.createLeaseRequest(requestId, !renewalWaiters.isEmpty()));
-      askWitnessesIfLate(sendTime);
+          .removeIf(sent -> leaseNowNanos - sent.leaseNanos() > 10 * LeaseTimes.LEASE_NANOS);
+      sendTimesByRequestId.put(requestId, new SendTime(leaseNowNanos, leaseNowNanos - now));
+      boolean urgent = !renewalWaiters.isEmpty() || receiver.getEpoch() > image.epoch();
+      connections.sendHeartbeat(listener.createLeaseRequest(requestId, urgent));
+      sendDelegateReport();
+      delegates.runMaintenance();
+      queryDelegatesIfLate(requestId, urgent);
     }
     releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0, false);
     failAdminCalls(call -> now - call.deadlineNanos >= 0);
   }
 
-  private void askWitnessesIfLate(SendTime sendTime) {
-    long leaseNowNanos = sendTime.leaseNanos;
-    long ageNanos = leaseNowNanos - lease.readerDeadlineNanos() + LeaseTimes.READER_LEASE_NANOS;
-    if (ageNanos > WITNESS_DELAY_NANOS && lease.isValid(leaseNowNanos)) {
-      long requestId = nextRequestId++;
-      sendTimesByRequestId.put(requestId, sendTime);
-      connections.sendToAll(
-          new NodeMessage.WitnessRequest(
-              requestId, self.nodeId(), self.incarnation(), image.epoch()));
+  private boolean isRegistryLate() {
+    return loop.getLeaseNanoTime() - registryGrantNanos > LATE_GRANT_AGE_NANOS;
+  }
+
+  private void queryDelegatesIfLate(long requestId, boolean urgent) {
+    if (isRegistryLate()) {
+      adminCalls.forEach(
+          (id, call) -> {
+            if (call.manifestId != null) {
+              delegates.requestManifest(id, call.manifestId);
+            }
+          });
+      if (urgent || loop.getNanoTime() - nextQueryNanos >= 0) {
+        queryDelegates();
+      }
+    } else if (!renewalWaiters.isEmpty()) {
+      loop.schedule(
+          WAITER_QUERY_DELAY_NANOS,
+          () -> {
+            if (renewalWaiters.stream().anyMatch(waiter -> waiter.firstRequestId <= requestId)) {
+              queryDelegates();
+            }
+          });
     }
   }
 
-  private void handleWitnessGrant(RegistryMessage.WitnessGrant grant) {
-    SendTime sendTime = sendTimesByRequestId.get(grant.requestId());
-    Long majoritySentNanos =
-        sendTime == null ? null : witnessGrants.record(grant, sendTime.leaseNanos);
-    if (majoritySentNanos != null) {
-      lease = lease.extendReading(majoritySentNanos);
-      listener.onLease(image, List.of());
+  private void queryDelegates() {
+    long nowNanos = loop.getNanoTime();
+    long suspendedNanos = loop.getSuspendedNanos();
+    nextQueryNanos = nowNanos + MIN_QUERY_INTERVAL_NANOS;
+    // An operator may have taken paused delegates for stopped ones, so they try the registry first.
+    boolean hasJustResumed =
+        nowNanos + suspendedNanos - resumedNanos < LeaseTimes.READER_LEASE_NANOS;
+    // Only the registry gives a process its first image and cluster time.
+    if (image.epoch() > 0 && !hasJustResumed) {
+      delegates.sendQuery(nextRequestId++, new SendTime(nowNanos + suspendedNanos, suspendedNanos));
     }
+  }
+
+  private void sendDelegateReport() {
+    NodeMessage report = delegates.createReport();
+    if (report != null) {
+      connections.send(report);
+    }
+  }
+
+  private void handleChangesWithoutLease() {
+    sendDelegateReport();
+    renewSoon();
+  }
+
+  private void handleDelegateGrant(long requestId, DelegateRound round, boolean extendsEpochLease) {
+    long nowNanos = loop.getNanoTime();
+    Lease next = lease;
+    if (isRegistryLate()) {
+      OptionalLong timeMicros =
+          round.findClusterTimeMicros(lease.getClusterTimeMicros(nowNanos), nowNanos);
+      if (timeMicros.isPresent()) {
+        next =
+            next.withClusterTime(nowNanos, timeMicros.getAsLong())
+                .withRequestSuspendedNanos(round.sendTime.suspendedNanos());
+      }
+    }
+    if (next.omitsSuspension(round.sendTime.suspendedNanos())) {
+      return;
+    }
+    long sentNanos = round.sendTime.leaseNanos();
+    long deadlineNanos =
+        extendsEpochLease ? sentNanos + LeaseTimes.LEASE_NANOS : next.deadlineNanos();
+    adoptImage(
+        next.withEpoch(round.epoch, deadlineNanos).extendReading(sentNanos),
+        extendsEpochLease ? requestId : -1);
   }
 
   private void handleMessage(Address sender, RegistryMessage message) {
@@ -316,11 +439,12 @@ public final class RegistrySession {
       case RegistryMessage.Rejected rejected -> listener.onRejected(rejected.reason());
       case RegistryMessage.LeaseGrant grant -> {
         handleGrant(grant);
-        failAdminCalls(call -> !call.address.equals(sender));
+        failAdminCalls(call -> call.address != null && !call.address.equals(sender));
       }
-      case RegistryMessage.ImageOffer offer ->
-          receiver.handleOffer(offer, request -> connections.sendTo(sender, request));
-      case RegistryMessage.ImagePart part -> receiver.handlePart(part);
+      case RegistryMessage.ImageUpdate _,
+          RegistryMessage.ImageOffer _,
+          RegistryMessage.ImagePart _ ->
+          receiver.handleMessage(message, true, request -> connections.sendTo(sender, request));
       case RegistryMessage.EpochNotice notice -> {
         if (notice.epoch() > image.epoch()) {
           renewSoon();
@@ -343,10 +467,10 @@ public final class RegistrySession {
               sender,
               new NodeMessage.WallTimeReply(
                   self.nodeId(), query.sentNanos(), loop.getWallTimeMicros()));
-      case RegistryMessage.WitnessGrant grant -> handleWitnessGrant(grant);
+
       case RegistryMessage.NotLeader _,
           RegistryMessage.Voters _,
-          RegistryMessage.WitnessReport _,
+          RegistryMessage.DelegateGrant _,
           RegistryMessage.CapabilitiesReport _ -> {}
     }
   }
@@ -364,33 +488,52 @@ public final class RegistrySession {
     if (sendTime == null) {
       return;
     }
-    ImageReceiver.Received granted = receiver.acceptGrant(grant);
-    if (granted == null) {
+    long previousEpoch = receiver.getEpoch();
+    boolean isCurrent = receiver.applyGrant(grant);
+    if (receiver.getEpoch() > previousEpoch) {
+      sendDelegateReport();
+    }
+    if (!isCurrent) {
       return;
     }
-    if (grant.epoch() > position.epoch()
-        || (grant.epoch() == position.epoch()
-            && position.timelineId() == null
-            && (grant.timelineId() != null || position.timeMicros() == 0))) {
-      position = new RegistryPosition(grant.timelineId(), grant.epoch(), grant.clusterTimeMicros());
-    }
     hasGrantSinceHistoryCheck = true;
-    ClusterImage previous = image;
-    image = granted.image();
-    lease =
+
+    if (sendTime.leaseNanos() - registryGrantNanos > 0) {
+      registryGrantNanos = sendTime.leaseNanos();
+    }
+    adoptImage(
         lease
             .withWatermarks(lease.watermarks().selectNewer(grant))
             .renew(
-                image.epoch(),
-                sendTime.leaseNanos,
+                grant.epoch(),
+                sendTime.leaseNanos(),
                 loop.getNanoTime(),
                 loop.getSuspendedNanos(),
                 grant.clusterTimeMicros())
-            .withRequestSuspendedNanos(sendTime.suspendedNanos);
-    listener.onLease(previous, granted.deltas());
+            .withRequestSuspendedNanos(sendTime.suspendedNanos()),
+        grant.requestId());
+  }
+
+  /**
+   * Follows the received image under {@code newLease}.
+   *
+   * @param currentRequestId the image has every change that was acknowledged before this request
+   */
+  private void adoptImage(Lease newLease, long currentRequestId) {
+    String timelineId = receiver.getTimelineId();
+    long epoch = newLease.epoch();
+    if (epoch > position.epoch()
+        || (epoch == position.epoch()
+            && position.timelineId() == null
+            && (timelineId != null || position.timeMicros() == 0))) {
+      position = new RegistryPosition(timelineId, epoch, newLease.anchorClusterTimeMicros());
+    }
+    ClusterImage previous = image;
+    image = receiver.getImage();
+    lease = newLease;
+    listener.onLease(previous, receiver.takeDeltas());
     releaseRenewalWaiters(
-        waiter ->
-            waiter.firstRequestId <= grant.requestId() || waiter.sufficientEpoch <= image.epoch(),
+        waiter -> waiter.firstRequestId <= currentRequestId || waiter.sufficientEpoch <= epoch,
         true);
   }
 
@@ -404,5 +547,45 @@ public final class RegistrySession {
     List<AdminCall> failed = adminCalls.values().stream().filter(condition).toList();
     adminCalls.values().removeIf(condition);
     failed.forEach(call -> call.callback.accept(null));
+  }
+
+  private final class DelegateOwner implements DelegateSession.Owner {
+    @Override
+    public Roster.Reader getSelf() {
+      return self;
+    }
+
+    @Override
+    public String getClusterId() {
+      return clusterId;
+    }
+
+    @Override
+    public boolean isRegistryLate() {
+      return RegistrySession.this.isRegistryLate();
+    }
+
+    @Override
+    public void callRegistry(byte[] request, Consumer<byte @Nullable []> callback) {
+      RegistrySession.this.callRegistry(request, null, callback);
+    }
+
+    @Override
+    public void onManifest(RegistryMessage.AdminResult result) {
+      AdminCall call = adminCalls.remove(result.requestId());
+      if (call != null) {
+        call.callback.accept(result.reply());
+      }
+    }
+
+    @Override
+    public void queryAgain() {
+      queryDelegates();
+    }
+
+    @Override
+    public void onGranted(long requestId, DelegateRound round, boolean extendsEpochLease) {
+      handleDelegateGrant(requestId, round, extendsEpochLease);
+    }
   }
 }

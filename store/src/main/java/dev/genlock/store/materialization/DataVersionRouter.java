@@ -7,6 +7,7 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.materialization.MergeOperator.Outcome;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableIds;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Adds a source row to the data versions that take it, as records of the entry. The shard's tables
@@ -21,6 +22,7 @@ final class DataVersionRouter {
   private final RowFilter filter;
   private final MergeOperator operator;
   private final EntryBuilder entry;
+  private final LongUnaryOperator limitRemovalTime;
   private final RowSlice row = new RowSlice();
   private final RowSlice storedRow = new RowSlice();
   private long keyHash;
@@ -33,7 +35,12 @@ final class DataVersionRouter {
     TIED
   }
 
-  DataVersionRouter(RowFilter filter, MergeOperator operator, EntryBuilder entry) {
+  DataVersionRouter(
+      RowFilter filter,
+      MergeOperator operator,
+      EntryBuilder entry,
+      LongUnaryOperator limitRemovalTime) {
+    this.limitRemovalTime = limitRemovalTime;
     this.filter = filter;
     this.operator = operator;
     this.entry = entry;
@@ -63,7 +70,7 @@ final class DataVersionRouter {
     long floorMicros =
         kind == Write.Kind.IMPORT
             ? Long.MIN_VALUE
-            : source.generation().getRemovalFloorMicros(nowMicros);
+            : source.generation().getRemovalFloorMicros(limitRemovalTime.applyAsLong(nowMicros));
     if (kind == Write.Kind.COPY && row.getExpiryMicros() < floorMicros) {
       removeSupersededStagedRow(state, source, key);
     }

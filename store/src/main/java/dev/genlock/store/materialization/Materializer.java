@@ -89,7 +89,15 @@ public final class Materializer {
     this.limits = limits;
     this.entryBudget = entryBudget;
     generations = new GenerationIndex(loop, compiler, this::handleImageChange);
-    node = new NodeContext(loop, limits, generations, workers, memory, session::hasLease);
+    node =
+        new NodeContext(
+            loop,
+            limits,
+            generations,
+            workers,
+            memory,
+            session::hasLease,
+            micros -> session.getLease().limitRemovalTimeMicros(micros));
     summaries = new ReplicaSummaries(loop, replicas, generations);
     reporter = new WorkReporter(session, replicas, node);
     rounds =

@@ -6,6 +6,7 @@ import dev.genlock.store.state.BatchLimits;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** What the shard writers of one node share. Only the protocol loop uses it. */
 final class NodeContext {
@@ -19,6 +20,10 @@ final class NodeContext {
   final TransformWorkers workers;
   final MemoryGuard memory;
   final BooleanSupplier hasLease;
+
+  /** See {@code Lease#limitRemovalTimeMicros}. */
+  final LongUnaryOperator limitRemovalTime;
+
   final ErasureIndex erasures = new ErasureIndex();
   final EntryBuilder entry = new EntryBuilder();
   final RowExpander expander;
@@ -50,18 +55,23 @@ final class NodeContext {
       GenerationIndex generations,
       WorkerPool workerPool,
       MemoryGuard memory,
-      BooleanSupplier hasLease) {
+      BooleanSupplier hasLease,
+      LongUnaryOperator limitRemovalTime) {
     this.loop = loop;
     this.limits = limits;
     this.generations = generations;
     this.memory = memory;
     this.hasLease = hasLease;
+    this.limitRemovalTime = limitRemovalTime;
     workers = new TransformWorkers(workerPool);
     expander = new RowExpander(loop::getNanoTime, ROWS_PER_CLOCK_READ);
     keyColumnEraser = new KeyColumnEraser(erasures, generations, expander);
     router =
         new DataVersionRouter(
-            new RowFilter(erasures, keyColumnEraser), new LatestRowOperator(), entry);
+            new RowFilter(erasures, keyColumnEraser),
+            new LatestRowOperator(),
+            entry,
+            limitRemovalTime);
     merger = new RowMerger(generations, router, entry);
     savedRowExpander = new SavedRowExpander(expander, merger, entry);
     long nowNanos = loop.getNanoTime();

@@ -170,7 +170,11 @@ final class Sweeper {
     }
     budget.spend(page.size(), 0);
     long floorMicros =
-        isErasure ? Long.MIN_VALUE : source.generation().getRemovalFloorMicros(nowMicros);
+        isErasure
+            ? Long.MIN_VALUE
+            : source
+                .generation()
+                .getRemovalFloorMicros(node.limitRemovalTime.applyAsLong(nowMicros));
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       Erasure erasure = isErasure ? node.erasures.findErasure(source, row) : null;
       if (isRemoved(

@@ -209,7 +209,7 @@ public final class StoreNode {
 
   /** Returns the handler of a connection to the peer port, which belongs to the protocol loop. */
   public FrameHandler acceptPeer(Connection connection) {
-    return links.createHandler(connection);
+    return new PeerPortHandler(connection, session, links.createHandler(connection));
   }
 
   private void handlePeerMessage(Roster.Reader sender, PeerMessage message) {

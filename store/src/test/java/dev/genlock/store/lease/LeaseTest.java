@@ -2,9 +2,7 @@ package dev.genlock.store.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.core.image.Address;
 import dev.genlock.core.image.LeaseTimes;
-import dev.genlock.protocol.control.RegistryMessage;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -21,28 +19,22 @@ class LeaseTest {
   }
 
   @Test
-  void witnessesCannotExtendTheLeaseOnAnEpoch() {
+  void readerLeaseEndsWithTheLeaseOnAnEpoch() {
     Lease lease = NONE.renew(5, 0, 0, 0, 0).extendReading(LeaseTimes.LEASE_NANOS - 1);
     assertThat(lease.mayRead(LeaseTimes.LEASE_NANOS - 1)).isTrue();
     assertThat(lease.mayRead(LeaseTimes.LEASE_NANOS)).isFalse();
   }
 
   @Test
-  void delayedGrantDoesNotSetClusterTimeBack() {
-    Lease lease = NONE.renew(5, 0, 0, 0, 1_000_000).renew(5, 0, 2 * SECOND, 0, 1_000_000);
-    assertThat(lease.getClusterTimeMicros(2 * SECOND)).isEqualTo(3_000_000);
+  void removalOfExpiredRowsPausesWhileOnlyTheDelegatesGrant() {
+    Lease lease = NONE.renew(5, 0, 0, 0, 1_000_000).withEpoch(5, 60 * SECOND);
+    assertThat(lease.limitRemovalTimeMicros(2_000_000)).isEqualTo(2_000_000);
+    assertThat(lease.limitRemovalTimeMicros(50_000_000)).isEqualTo(4_000_000);
   }
 
   @Test
-  void readingIsExtendedOnlyFromTheOldestRequestOfAMajority() {
-    WitnessGrants grants = new WitnessGrants();
-    assertThat(grants.record(createGrant(1), 10)).isNull();
-    assertThat(grants.record(createGrant(1), 30)).isNull();
-    assertThat(grants.record(createGrant(2), 20)).isEqualTo(20);
-    assertThat(grants.record(createGrant(3), 40)).isEqualTo(30);
-  }
-
-  private static RegistryMessage.WitnessGrant createGrant(int port) {
-    return new RegistryMessage.WitnessGrant(0, new Address("registry", port), 3);
+  void delayedGrantDoesNotSetClusterTimeBack() {
+    Lease lease = NONE.renew(5, 0, 0, 0, 1_000_000).renew(5, 0, 2 * SECOND, 0, 1_000_000);
+    assertThat(lease.getClusterTimeMicros(2 * SECOND)).isEqualTo(3_000_000);
   }
 }

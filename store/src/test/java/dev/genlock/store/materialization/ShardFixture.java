@@ -132,7 +132,8 @@ final class ShardFixture implements AutoCloseable {
             generations,
             workers,
             new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, () -> 0, _ -> 0, 100),
-            () -> hasLease);
+            () -> hasLease,
+            micros -> micros);
     producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID, 0);
     addSource(SOURCE_ID, SOURCE);
     addView(VIEW_ID, SOURCE_ID, List.of(FeatureDefinition.of("y", ValueType.FLOAT64, "x * 2.0")));

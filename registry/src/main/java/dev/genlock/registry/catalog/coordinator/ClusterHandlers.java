@@ -13,6 +13,7 @@ import dev.genlock.registry.catalog.generation.ShardRecoveryManager;
 import dev.genlock.registry.catalog.machine.CommandContext;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.membership.DelegateTerms;
 import dev.genlock.registry.placement.ReshardStep;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,12 @@ final class ClusterHandlers {
         RequestHandler.forChange(
                 AdminRequest.RemoveNode.class, Trait.ALLOWED_DURING_RESTORE, Trait.CONCERNS_NODES)
             .setEdit(ClusterHandlers::removeNode),
+        RequestHandler.forChange(
+                AdminRequest.ConfirmNodeStopped.class,
+                Trait.ALLOWED_DURING_RESTORE,
+                Trait.CONCERNS_NODES,
+                Trait.UNBLOCKS_CONFIRMATION)
+            .setEdit(ClusterHandlers::confirmNodeStopped),
         RequestHandler.forChange(
                 AdminRequest.RecoverShard.class, Trait.ALLOWED_DURING_RESTORE, Trait.CONCERNS_NODES)
             .setPreparation(ClusterHandlers::prepareRecovery),
@@ -69,6 +76,13 @@ final class ClusterHandlers {
   private static void removeNode(AdminRequest.RemoveNode request, CommandContext command) {
     command.host.removeNode(command.editor.image, request.nodeId());
     command.editor.recordChange("remove node", request.nodeId(), List.of(request.nodeId()));
+  }
+
+  private static void confirmNodeStopped(
+      AdminRequest.ConfirmNodeStopped request, CommandContext command) {
+    DelegateTerms.confirmStopped(command.editor.image, request.nodeId());
+    command.editor.recordChange(
+        "confirm node stopped", request.nodeId(), List.of(request.nodeId()));
   }
 
   private static CompletableFuture<byte[]> prepareRecovery(

@@ -139,7 +139,10 @@ public final class Coordinator {
     return call;
   }
 
-  /** The reply to any change acknowledges all earlier ones too, so each waits for the fence. */
+  /**
+   * The reply to any change acknowledges all earlier ones too, so each waits for the delegates and
+   * the admission fence.
+   */
   private CompletableFuture<byte[]> executeRequest(AdminEnvelope call) {
     RequestContext context = new RequestContext(call.request(), call.options(), services);
     if (call.request() instanceof AdminRequest.Query) {
@@ -152,13 +155,18 @@ public final class Coordinator {
       }
       return context.handler.prepare(context);
     }
+    if (context.handler.hasTrait(RequestHandler.Trait.UNBLOCKS_CONFIRMATION)) {
+      return services.keys.keepFirstOutcome(context);
+    }
     CompletableFuture<byte[]> fenced = new CompletableFuture<>();
     return services
         .keys
         .keepFirstOutcome(context)
         .thenCompose(
             bytes -> {
-              admissionFence.runWhenFenced(() -> fenced.complete(bytes));
+              leader.host.runWhenConfirmed(
+                  () -> admissionFence.runWhenFenced(() -> fenced.complete(bytes)),
+                  fenced::completeExceptionally);
               return fenced;
             });
   }

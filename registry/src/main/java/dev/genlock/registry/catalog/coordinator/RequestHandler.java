@@ -40,6 +40,8 @@ final class RequestHandler<R extends AdminRequest<?>> {
     IDEMPOTENT,
     /** A refusal may quote entity keys or rows, which the log must not hold. */
     CONTAINS_ROWS,
+    /** Confirmations may be waiting for it, so its reply waits for none. */
+    UNBLOCKS_CONFIRMATION,
     /** It is part of a write. It skips the admission fence, and may fill only half of the queue. */
     ON_WRITE_PATH
   }

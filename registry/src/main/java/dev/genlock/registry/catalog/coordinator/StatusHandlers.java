@@ -66,6 +66,10 @@ final class StatusHandlers {
     CatalogEditor editor = leader.createEditor();
     NodesReply nodes = leader.host.describeNodes();
     List<String> warnings = new ArrayList<>(context.services.erasures.listWarnings());
+    String fenceProblem = leader.host.describeFenceProblem();
+    if (fenceProblem != null) {
+      warnings.add(fenceProblem);
+    }
     for (Address voter : leader.host.listLaggingVoters()) {
       warnings.add(
           "registry node %s stays behind the leader; check its disk and network".formatted(voter));

@@ -1,7 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.control.NodeStatus;
@@ -68,7 +67,6 @@ final class WriterFence {
               awaitPrimaries(
                   listKeyspaceIds(source),
                   source.writerTokens().values().stream().reduce(0L, Math::max),
-                  leader.host.getLoop().getNanoTime() + LeaseTimes.FENCE_NANOS,
                   () -> fenced.complete(reply));
               return fenced;
             });
@@ -85,8 +83,7 @@ final class WriterFence {
     return id == null ? null : leader.host.getImage().sources().get(id);
   }
 
-  private void awaitPrimaries(
-      Set<Integer> keyspaceIds, long epoch, long deadlineNanos, Runnable onFenced) {
+  private void awaitPrimaries(Set<Integer> keyspaceIds, long epoch, Runnable onFenced) {
     Set<String> primaryIds = new TreeSet<>();
     for (Roster roster : leader.host.getImage().rosters().values()) {
       if (keyspaceIds.contains(roster.keyspaceId())
@@ -94,7 +91,7 @@ final class WriterFence {
         primaryIds.add(roster.primary());
       }
     }
-    if (primaryIds.isEmpty() || leader.host.getLoop().getNanoTime() - deadlineNanos >= 0) {
+    if (primaryIds.isEmpty() || leader.host.getFencedEpoch() >= epoch) {
       onFenced.run();
       return;
     }
@@ -109,8 +106,7 @@ final class WriterFence {
     leader
         .host
         .getLoop()
-        .schedule(
-            POLL_INTERVAL_NANOS, () -> awaitPrimaries(keyspaceIds, epoch, deadlineNanos, onFenced));
+        .schedule(POLL_INTERVAL_NANOS, () -> awaitPrimaries(keyspaceIds, epoch, onFenced));
   }
 
   private void recordStatus(String nodeId, @Nullable NodeStatus status) {

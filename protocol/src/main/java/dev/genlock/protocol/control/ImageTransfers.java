@@ -1,15 +1,13 @@
-package dev.genlock.registry.node;
+package dev.genlock.protocol.control;
 
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.protocol.codec.MessageCodec;
-import dev.genlock.protocol.control.ImageTransfer;
-import dev.genlock.protocol.control.NodeMessage;
-import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * The encoded {@link ImageTransfer}s that store nodes are fetching. All nodes at one epoch share a
  * transfer, and nodes that find no free slot wait for one. Encoding runs off the loop.
  */
-final class ImageTransfers {
+public final class ImageTransfers {
   private static final Logger LOG = LoggerFactory.getLogger(ImageTransfers.class);
   private static final int MAX_TRANSFER_COUNT = 3;
 
@@ -47,14 +45,14 @@ final class ImageTransfers {
     }
   }
 
-  ImageTransfers(EventLoop loop, Executor encoder, Runnable onEncoded) {
+  public ImageTransfers(EventLoop loop, Executor encoder, Runnable onEncoded) {
     this.loop = loop;
     this.encoder = encoder;
     this.onEncoded = onEncoded;
   }
 
   /** Returns a transfer from {@code fromEpoch} that leads beyond {@code knownEpoch}, if any. */
-  RegistryMessage.@Nullable ImageOffer findOffer(long fromEpoch, long knownEpoch) {
+  public RegistryMessage.@Nullable ImageOffer findOffer(long fromEpoch, long knownEpoch) {
     for (Transfer transfer : transfers) {
       if (transfer.fromEpoch == fromEpoch && transfer.epoch > knownEpoch) {
         transfer.usedNanos = loop.getNanoTime();
@@ -67,26 +65,29 @@ final class ImageTransfers {
     return null;
   }
 
-  /** Starts to encode {@code deltas} if a slot is free, and returns the offer for the meantime. */
-  RegistryMessage.ImageOffer startTransfer(List<ImageDelta> deltas) {
+  /** Starts to encode {@code changes} if a slot is free, and returns the offer for the meantime. */
+  public RegistryMessage.ImageOffer startTransfer(ImageTransfer changes) {
     if (transfers.size() >= MAX_TRANSFER_COUNT) {
       return PENDING;
     }
+    List<ImageDelta> deltas = changes.deltas();
     Transfer transfer =
         new Transfer(
-            loop.getRandom().nextLong(), deltas.getFirst().fromEpoch(), deltas.getLast().epoch());
+            loop.getRandom().nextLong(),
+            deltas.get(0).fromEpoch(),
+            deltas.get(deltas.size() - 1).epoch());
     transfers.add(transfer);
-    encoder.execute(() -> encodeTransfer(transfer, deltas));
+    encoder.execute(() -> encodeTransfer(transfer, changes));
     return PENDING;
   }
 
-  void sendPart(NodeConnection connection, NodeMessage.ImagePartRequest request) {
+  public void sendPart(Consumer<RegistryMessage> send, NodeMessage.ImagePartRequest request) {
     for (Transfer transfer : transfers) {
       byte[] bytes = transfer.bytes;
       if (transfer.id == request.transferId() && bytes != null) {
         transfer.usedNanos = loop.getNanoTime();
         int end = Math.min(bytes.length, request.offset() + ImageTransfer.PART_BYTES);
-        connection.send(
+        send.accept(
             new RegistryMessage.ImagePart(
                 transfer.id, request.offset(), Arrays.copyOfRange(bytes, request.offset(), end)));
       }
@@ -94,19 +95,19 @@ final class ImageTransfers {
   }
 
   /** Returns the epoch after which the fetching nodes will need deltas. */
-  long getOldestEpoch() {
+  public long getOldestEpoch() {
     return transfers.stream().mapToLong(transfer -> transfer.epoch).min().orElse(Long.MAX_VALUE);
   }
 
-  void removeIdleTransfers() {
+  public void removeIdleTransfers() {
     long nowNanos = loop.getNanoTime();
     transfers.removeIf(
         transfer -> transfer.bytes != null && nowNanos - transfer.usedNanos > IDLE_TIMEOUT_NANOS);
   }
 
-  private void encodeTransfer(Transfer transfer, List<ImageDelta> deltas) {
+  private void encodeTransfer(Transfer transfer, ImageTransfer changes) {
     try {
-      byte[] bytes = MessageCodec.encode(new ImageTransfer(deltas));
+      byte[] bytes = MessageCodec.encode(changes);
       loop.execute(
           () -> {
             transfer.bytes = bytes;

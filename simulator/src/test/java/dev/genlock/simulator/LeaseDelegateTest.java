@@ -1,0 +1,231 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.DelegateTerm;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.state.Command;
+import dev.genlock.simulator.machine.SimulatedHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the cluster does without its registry, and without its lease delegates. */
+class LeaseDelegateTest extends SourceClusterFixture {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  private Manifest manifest;
+  private FeatureReader reader;
+
+  enum Outage {
+    KILLED,
+    PAUSED,
+    CUT_OFF
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,KILLED", "2,PAUSED", "3,KILLED", "3,PAUSED", "3,CUT_OFF", "7,KILLED", "7,CUT_OFF"})
+  void readsAndWritesContinueThroughAnOutageAndItsEnd(int storeCount, Outage outage) {
+    startServing(storeCount);
+    stopRegistry(outage, 30);
+
+    assertReadsSucceed(20, true);
+    GenlockClient started = cluster.startCaller("started", _ -> {}).client();
+    CompletableFuture<?> read =
+        started
+            .callAdminAsync(new AdminRequest.GetManifest(manifest.id()))
+            .thenCompose(fetched -> started.openReaderAsync("eta", fetched))
+            .thenCompose(opened -> opened.getVectorAsync(Map.of("id", 1)));
+    CompletableFuture<?> write =
+        started
+            .openWriterAsync("orders", 1, null)
+            .thenCompose(opened -> opened.writeAsync(createRows(0, KEY_COUNT, "new")));
+    runForMillis(500);
+    assertThat(List.of(read, write)).allSatisfy(call -> assertThat(call).isCompleted());
+    assertReadsSucceed(25, true);
+
+    promote("other");
+    assertThat(cluster.getImage().nodes().values()).allMatch(node -> node.live());
+  }
+
+  /** The monotonic clocks drift by up to 1%, which is 3 s here. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void clusterTimeFollowsTheDelegatesDespiteOneWrongWallClock(int storeCount) {
+    startServing(storeCount);
+    stopRegistry(Outage.KILLED, 1000);
+    runForMillis(2000);
+    getStore(1).getHost().setWallStepMicros(3_600_000_000L);
+
+    runForMillis(300_000);
+
+    long trueMicros = getStore(2).getHost().getWallTimeMicros();
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      assertThat(store.getLease().getClusterTimeMicros(store.getHost().findProcess().getNanoTime()))
+          .isBetween(trueMicros - 250_000, trueMicros + 250_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1000", "6,0"})
+  void lossOfAStoreDuringAnOutageFailsNoRead(int storeCount, int delayMillis) {
+    startServing(storeCount);
+    stopRegistry(Outage.KILLED, 1000);
+    runForMillis(delayMillis);
+
+    getStore(1).getHost().stopProcess(true);
+
+    assertReadsSucceed(20, false);
+  }
+
+  @Test
+  void changeThatOneStoreReceivedReachesTheOthers() {
+    startServing(7);
+    SimulatedStoreServer informed =
+        cluster.storeServers.stream().filter(store -> !isDelegate(store)).findFirst().orElseThrow();
+    cluster.storeServers.stream()
+        .filter(this::isDelegate)
+        .forEach(store -> cutFromRegistry(store, 1000));
+    long epoch = cluster.getImage().epoch();
+    cluster.submitCommand(
+        new Command.ChangeCatalog(
+            (_, editor, _) -> {
+              editor.requireNewEpoch();
+              return new byte[0];
+            }));
+    runUntil(() -> informed.getEpoch() > epoch);
+    stopRegistry(Outage.KILLED, 1000);
+
+    assertReadsSucceed(5, true);
+
+    assertThat(cluster.storeServers).allMatch(store -> store.getEpoch() == epoch + 1);
+  }
+
+  @Test
+  void unpledgedMajorityLosesItsLeaseWhenTheRegistryContinuesWithoutIt() {
+    startServing(3);
+    cutFromPeers(getStore(3));
+    cutFromRegistry(getStore(1), 1000);
+    cutFromRegistry(getStore(2), 1000);
+
+    runForMillis(2000);
+    assertThat(getStore(1).getLease().mayRead(getStore(1).getHost().findProcess().getNanoTime()))
+        .isTrue();
+    runForMillis(1200);
+    assertThat(getStore(1).getLease().isValid(getStore(1).getHost().findProcess().getNanoTime()))
+        .isFalse();
+    promote("other");
+  }
+
+  @Test
+  void changesNeedOnlyOneDelegateUnlessTheyHaveRunWithoutTheRegistry() {
+    startServing(3);
+    stopRegistry(Outage.KILLED, 5);
+    runForMillis(15_000);
+
+    getStore(1).getHost().stopProcess(true);
+    getStore(2).getHost().stopProcess(true);
+    cluster.addStoreServer();
+    cluster.addStoreServer();
+
+    assertWritesSucceedWithin(20_000);
+    promote("other");
+  }
+
+  @Test
+  void delegatesThatMayStillServeBlockChangesUntilTheOperatorConfirmsTheirEnd() {
+    startServing(3);
+    stopRegistry(Outage.KILLED, 5);
+    runForMillis(3000);
+    getStore(1).getHost().stopProcess(true);
+    getStore(2).getHost().stopProcess(true);
+    cluster.addStoreServer();
+    cluster.addStoreServer();
+    runForMillis(20_000);
+    CompletableFuture<?> change =
+        client.callAdminAsync(new AdminRequest.DrainNode("store-1", false));
+    runForMillis(10_000);
+    assertThat(change).isNotDone();
+    assertThat(callAdmin(new AdminRequest.GetStatus(null, null, null)).warnings())
+        .anyMatch(text -> text.contains("[store-1, store-2]") && text.contains("confirm-stopped"));
+
+    callAdmin(new AdminRequest.ConfirmNodeStopped("store-1"));
+
+    awaitResult(change);
+    assertWritesSucceedWithin(10_000);
+  }
+
+  @Test
+  void restartOfAllNodesDuringAnOutageNeedsNoOperator() {
+    startServing(3);
+    stopRegistry(Outage.KILLED, 10);
+    runForMillis(5000);
+    cluster.storeServers.forEach(store -> store.crash(true, SECOND_NANOS));
+    getStore(1).replaceDisk(true);
+    runForMillis(5000);
+
+    assertWritesSucceedWithin(15_000);
+    promote("other");
+  }
+
+  private void startServing(int storeCount) {
+    replicationFactor = storeCount < 3 ? 1 : 3;
+    startCluster(storeCount);
+    manifest = callAdmin(new AdminRequest.CreateManifest(List.of("orders_view@1:text"), false));
+    promote("eta");
+    reader = awaitResult(client.openReaderAsync("eta", manifest));
+    runForMillis(4000);
+  }
+
+  private void promote(String deployment) {
+    callAdmin(new AdminRequest.PromoteDeployments(Map.of(deployment, manifest.id()), null));
+  }
+
+  private boolean isDelegate(SimulatedStoreServer store) {
+    return cluster.getImage().getDelegateTerm().members().stream()
+        .map(DelegateTerm.Member::nodeId)
+        .anyMatch(store.getHost().getName()::equals);
+  }
+
+  private void stopRegistry(Outage outage, int seconds) {
+    switch (outage) {
+      case KILLED ->
+          cluster.registryServers.forEach(server -> server.crash(false, seconds * SECOND_NANOS));
+      case PAUSED ->
+          cluster.registryServers.forEach(
+              server -> server.getHost().findProcess().pause(seconds * SECOND_NANOS));
+      case CUT_OFF -> cluster.storeServers.forEach(store -> cutFromRegistry(store, seconds));
+    }
+  }
+
+  private void cutFromRegistry(SimulatedStoreServer store, int seconds) {
+    for (Server server : cluster.registryServers) {
+      SimulatedHost host = server.getHost();
+      cluster.network.cut(store.getHost(), host, seconds * SECOND_NANOS, true);
+      cluster.network.cut(host, store.getHost(), seconds * SECOND_NANOS, true);
+    }
+  }
+
+  /** Every 100 ms, reads some keys, and writes all if {@code writes}. Each call has that long. */
+  private void assertReadsSucceed(int seconds, boolean writes) {
+    for (int step = 0; step < seconds * 10; step++) {
+      List<CompletableFuture<?>> calls = new ArrayList<>();
+      for (int key = step % 10; key < KEY_COUNT; key += 10) {
+        calls.add(reader.getVectorAsync(Map.of("id", key)));
+      }
+      if (writes) {
+        calls.add(writeAllKeys());
+      }
+      runForMillis(100);
+      assertThat(calls).as("step %d", step).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+  }
+}
