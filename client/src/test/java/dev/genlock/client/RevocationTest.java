@@ -7,12 +7,10 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rollback revokes the manifest that the client reads. Durations are virtual time. */
 class RevocationTest extends ClientFixture {
@@ -81,34 +79,6 @@ class RevocationTest extends ClientFixture {
     cluster.admit("eta", manifest, "prep@2", "zone@1");
 
     assertThat(readVector(reader).getGeneration(0)).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail("late-revoked-read-waits-for-election")
-  void firstReadLongAfterARevocationIsRefusedWithoutTheRegistry() {
-    FeatureReader reader = openReader();
-    rollBackAndRevoke();
-    cluster.servedRoutes.clear();
-    loop.runForMillis(10_000);
-    failRequestsThatNeedTheRegistry();
-
-    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.MANIFEST_NOT_ADMITTED);
-  }
-
-  /** Only the metadata node got the new epoch before the registry's leader failed. */
-  @Test
-  @ExpectedToFail("leader-loss-after-view-promotion-stalls-reads")
-  void readOfAMovedRouteContinuesAtNodesThatLackItsEpoch() {
-    FeatureReader reader = openReader();
-    readVector(reader);
-    Set<Long> knownRouteIds = Set.copyOf(cluster.servedRoutes.keySet());
-    cluster.admit("eta", manifest, "prep@2", "zone@1");
-    cluster.servedRoutes.keySet().retainAll(knownRouteIds);
-    cluster.publish();
-    cluster.nodes.values().forEach(node -> node.epochLag = 2);
-    loop.runForMillis(1);
-
-    assertThat(readVector(reader).getGeneration(0)).isEqualTo(1);
   }
 
   @Test

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.state.Command;
 import dev.genlock.simulator.machine.SimulatedHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +112,24 @@ class LeaseDelegateTest extends SourceClusterFixture {
   }
 
   @Test
+  void firstReadLongAfterARevocationIsRefusedDuringAnElection() {
+    startServing(3);
+    awaitResult(reader.getVectorAsync(Map.of("id", 1)));
+    callAdmin(new AdminRequest.DeleteDeployment("eta", true));
+    runForMillis(10_000);
+    cluster.consensus.findLeaderHost().findProcess().pause(CUT_NANOS);
+
+    CompletableFuture<?> read = reader.getVectorAsync(Map.of("id", 1));
+    runForMillis(100);
+
+    assertThat(read)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .havingCause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.MANIFEST_NOT_ADMITTED);
+  }
+
+  @Test
   void unpledgedMajorityLosesItsLeaseWhenTheRegistryContinuesWithoutIt() {
     startServing(3);
     cutFromPeers(getStore(3));
@@ -122,7 +142,7 @@ class LeaseDelegateTest extends SourceClusterFixture {
     runForMillis(1200);
     assertThat(getStore(1).getLease().isValid(getStore(1).getHost().findProcess().getNanoTime()))
         .isFalse();
-    promote("other");
+    callAdmin(new AdminRequest.DeleteDeployment("eta", true));
   }
 
   @Test

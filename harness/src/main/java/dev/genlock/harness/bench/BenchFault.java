@@ -17,6 +17,12 @@ public enum BenchFault {
   /** As {@link #CUT_OFF}, but the clients still reach the node. */
   ISOLATE,
   KILL_REGISTRY_LEADER,
+  /** Every registry node gets SIGKILL. */
+  KILL_REGISTRY,
+  /** Every registry node gets SIGSTOP. */
+  PAUSE_REGISTRY,
+  /** All packets between the registry nodes and the other nodes are dropped. */
+  ISOLATE_REGISTRY,
   /** The registry leader gets SIGKILL as soon as it has acknowledged the mass rollback. */
   KILL_LEADER_IN_ROLLBACK,
   /** See {@link NewServerRun}. */
@@ -48,7 +54,11 @@ public enum BenchFault {
   static final double CAPACITY_FRACTION = 0.6;
 
   public boolean needsNamespaces() {
-    return this == CUT_OFF || this == ISOLATE || this == CUT_OFF_ZONE;
+    return this == CUT_OFF || this == ISOLATE || this == CUT_OFF_ZONE || this == ISOLATE_REGISTRY;
+  }
+
+  boolean stopsRegistry() {
+    return this == KILL_REGISTRY || this == PAUSE_REGISTRY || this == ISOLATE_REGISTRY;
   }
 
   /** Returns whether the run lasts until the change has ended. */

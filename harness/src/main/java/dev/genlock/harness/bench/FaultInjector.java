@@ -82,13 +82,21 @@ final class FaultInjector implements AutoCloseable {
       @Override
       public void finish() {
         injection.join();
+        if (fault.stopsRegistry()) {
+          // The other disturbances need it to end.
+          repairCluster();
+        }
         others.finish();
-        repair.run();
-        repair = () -> {};
-        cluster.startMissingNodes();
-        watcher.waitUntilHealthy(null);
+        repairCluster();
       }
     };
+  }
+
+  private void repairCluster() {
+    repair.run();
+    repair = () -> {};
+    cluster.startMissingNodes();
+    watcher.waitUntilHealthy(null);
   }
 
   /** Returns the resident memory of all store nodes together, or 0 where it cannot be read. */
@@ -123,13 +131,7 @@ final class FaultInjector implements AutoCloseable {
           events.runStep(
               "the zone's cut-off", () -> changes.cutOffZone(Objects.requireNonNull(namespaces)));
       case KILL -> events.runStep("the kill", () -> killNode(nodeId));
-      case PAUSE ->
-          events.runStep(
-              "the pause",
-              () -> {
-                repair = Commands.pauseProcess(cluster.getNode(nodeId).findProcess().orElseThrow());
-                return nodeId + " paused";
-              });
+      case PAUSE -> events.runStep("the pause", () -> pauseNodes(List.of(nodeId)));
       case CUT_OFF ->
           events.runStep(
               "the cut-off",
@@ -137,7 +139,12 @@ final class FaultInjector implements AutoCloseable {
                 repair = Objects.requireNonNull(namespaces).dropAllPackets(nodeId);
                 return nodeId + " cut off from servers and clients";
               });
-      case ISOLATE -> events.runStep("the isolation", () -> isolateNode(nodeId));
+      case ISOLATE -> events.runStep("the isolation", () -> isolateNodes(List.of(nodeId)));
+      case ISOLATE_REGISTRY ->
+          events.runStep("the isolation", () -> isolateNodes(listRegistryIds()));
+      case KILL_REGISTRY ->
+          listRegistryIds().forEach(id -> events.runStep("the kill", () -> killNode(id)));
+      case PAUSE_REGISTRY -> events.runStep("the pause", () -> pauseNodes(listRegistryIds()));
       case KILL_REGISTRY_LEADER ->
           events.runStep("the kill", () -> killNode(health.findRegistryLeader().orElseThrow()));
       case RESTART -> {
@@ -185,17 +192,32 @@ final class FaultInjector implements AutoCloseable {
     return nodeId + " killed";
   }
 
-  private String isolateNode(String nodeId) {
+  private List<String> listRegistryIds() {
+    return cluster.getNodes(NodeRole.REGISTRY).stream().map(LocalNode::getId).toList();
+  }
+
+  private String pauseNodes(List<String> nodeIds) {
+    List<Runnable> resumptions =
+        nodeIds.stream()
+            .map(id -> Commands.pauseProcess(cluster.getNode(id).findProcess().orElseThrow()))
+            .toList();
+    repair = () -> resumptions.forEach(Runnable::run);
+    return String.join(", ", nodeIds) + " paused";
+  }
+
+  private String isolateNodes(List<String> nodeIds) {
     List<String> otherIds =
-        cluster.getNodes().stream().map(LocalNode::getId).filter(id -> !id.equals(nodeId)).toList();
-    Runnable restoreOutput =
-        Objects.requireNonNull(namespaces).dropPackets(List.of(nodeId), otherIds);
-    Runnable restoreInput = namespaces.dropPackets(otherIds, List.of(nodeId));
+        cluster.getNodes().stream()
+            .map(LocalNode::getId)
+            .filter(id -> !nodeIds.contains(id))
+            .toList();
+    Runnable restoreOutput = Objects.requireNonNull(namespaces).dropPackets(nodeIds, otherIds);
+    Runnable restoreInput = namespaces.dropPackets(otherIds, nodeIds);
     repair =
         () -> {
           restoreInput.run();
           restoreOutput.run();
         };
-    return nodeId + " cut off from the other servers";
+    return String.join(", ", nodeIds) + " cut off from the other servers";
   }
 }

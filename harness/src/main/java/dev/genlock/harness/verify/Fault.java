@@ -9,6 +9,15 @@ public enum Fault {
   LOSE_STORE(Target.STORE, Group.ALONE),
   KILL_REGISTRY_LEADER(Target.REGISTRY_LEADER, Group.REGISTRY_RESTART),
   KILL_LEADER_IN_PROMOTION(Target.REGISTRY_LEADER, Group.ALONE),
+  /** Kills every registry node. */
+  KILL_REGISTRY(Target.REGISTRY, Group.ALONE),
+  /** Pauses every registry node. */
+  PAUSE_REGISTRY(Target.REGISTRY, Group.ALONE),
+  /**
+   * Cuts the registry nodes off from all other processes. With a partition, that makes three
+   * groups.
+   */
+  ISOLATE_REGISTRY(Target.REGISTRY, Group.NONE),
   KILL_GATEWAY(Target.GATEWAY, Group.NONE),
   KILL_ALL(Target.STORE, Group.ALONE),
   /** All nodes restart, one store node with an empty disk. */
@@ -104,6 +113,7 @@ public enum Fault {
     return switch (this) {
       case ISOLATE_STORE,
           ISOLATE_ZONE,
+          ISOLATE_REGISTRY,
           ISOLATE_REGISTRY_LEADER,
           PARTITION,
           ONE_WAY_PARTITION,

@@ -127,11 +127,16 @@ final class FaultInjector {
             "%s by %+d s".formatted(target, offsetSeconds),
             () -> testBed.getClocks().setOffset(target, 0));
       }
-      case KILL_ZONE -> {
-        List<String> nodeIds = listZone(target);
-        nodeIds.forEach(nodeId -> getProcess(nodeId).destroyForcibly());
-        nodeIds.forEach(cluster::killNode);
-        yield new Injection(nodeIds.toString(), () -> nodeIds.forEach(cluster::launchNode));
+      case KILL_ZONE -> killNodes(listZone(target));
+      case KILL_REGISTRY -> killNodes(testBed.listNodeIds(NodeRole.REGISTRY));
+      case PAUSE_REGISTRY -> {
+        List<String> nodeIds = testBed.listNodeIds(NodeRole.REGISTRY);
+        List<Injection> pauses = nodeIds.stream().map(this::pauseProcess).toList();
+        yield new Injection(nodeIds.toString(), () -> pauses.forEach(pause -> pause.undo().run()));
+      }
+      case ISOLATE_REGISTRY -> {
+        List<String> nodeIds = testBed.listNodeIds(NodeRole.REGISTRY);
+        yield partition(nodeIds, listOthers(nodeIds), true);
       }
       case ISOLATE_ZONE -> partition(listZone(target), listOthers(listZone(target)), true);
       case ROLLING_RESTART -> restartInTurn();
@@ -145,6 +150,12 @@ final class FaultInjector {
   private Injection killNode(String nodeId) {
     cluster.killNode(nodeId);
     return new Injection(nodeId, () -> cluster.launchNode(nodeId));
+  }
+
+  private Injection killNodes(List<String> nodeIds) {
+    nodeIds.forEach(nodeId -> getProcess(nodeId).destroyForcibly());
+    nodeIds.forEach(cluster::killNode);
+    return new Injection(nodeIds.toString(), () -> nodeIds.forEach(cluster::launchNode));
   }
 
   private Injection killAllNodes(String description) {
