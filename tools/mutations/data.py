@@ -29,7 +29,7 @@ MUTATIONS = [
     ),
     Mutation(
         "purge-archives",
-        [("FileArchive", "store.recordRemoval(this);", "")],
+        [("RowArchive", "purgedRemovalCount < minRemovalCount", "false")],
         "store",
         "PurgerTest",
     ),

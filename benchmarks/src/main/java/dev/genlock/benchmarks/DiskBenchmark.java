@@ -124,7 +124,7 @@ public final class DiskBenchmark implements ShardDisk.RecoveryVisitor {
     }
     long nextCursor = cursor;
     if (cursor == RowTable.SCAN_END) {
-      writer.finish(() -> checkpointing = false);
+      writer.finish(0, () -> checkpointing = false);
     } else {
       writer.write(new byte[0], () -> writeChunks(shardId, nextCursor, writer));
     }

@@ -15,7 +15,6 @@ import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.simulator.machine.SimulatedLoop;
 import dev.genlock.simulator.machine.SimulatedProcess;
 import dev.genlock.simulator.machine.WriteFault;
-import dev.genlock.store.archive.MemoryArchiveFiles;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
@@ -29,7 +28,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,7 +76,6 @@ final class SimulatedStoreServer implements Server {
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
   private Supplier<@Nullable Lease> newestLease = () -> null;
   private Consumer<Runnable> announceStop = Runnable::run;
-  private Collection<byte[]> archivedBlocks = List.of();
 
   SimulatedStoreServer(SimulatedCluster cluster, int number, List<Address> registryAddresses) {
     this.cluster = cluster;
@@ -133,8 +130,6 @@ final class SimulatedStoreServer implements Server {
     Network sockets = cluster.network.attach(process);
     TableMemory memory = new TableMemory();
     memories.add(memory);
-    MemoryArchiveFiles archiveFiles = new MemoryArchiveFiles(loop);
-    archivedBlocks = archiveFiles.getBlocks();
     TransformCompiler compiler =
         (view, onCompiled) ->
             loop.schedule(
@@ -160,7 +155,7 @@ final class SimulatedStoreServer implements Server {
             sockets,
             disk.open(loop),
             memory,
-            archiveFiles,
+            disk.openRowFiles(loop),
             compiler,
             workers,
             meters,
@@ -178,7 +173,18 @@ final class SimulatedStoreServer implements Server {
                       onSaved.run();
                     });
               });
-          node.start();
+          try {
+            node.start();
+          } catch (SimulatedDisk.CorruptionException _) {
+            // The node moves its data aside, and starts again with an empty disk.
+            cluster.scheduler.schedule(
+                0,
+                () -> {
+                  crash(false, RESTART_DELAY_NANOS);
+                  replaceDisk(true);
+                });
+            return;
+          }
           if (process.isRunning()) {
             newestImage = node::getImage;
             newestLease = node::getLease;
@@ -294,11 +300,6 @@ final class SimulatedStoreServer implements Server {
   boolean hasFilledMemory(double fraction, long sinceNanos) {
     return memoryFaultEndNanosByFraction.tailMap(fraction).values().stream()
         .anyMatch(endNanos -> endNanos >= sinceNanos);
-  }
-
-  /** Returns the contents of the node's log, checkpoints and archive files. */
-  List<byte[]> listFileContents() {
-    return Stream.concat(disk.listContents().stream(), archivedBlocks.stream()).toList();
   }
 
   /** Remembers the present contents of the disk for {@link #replaceDisk}. */

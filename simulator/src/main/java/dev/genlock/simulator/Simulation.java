@@ -217,7 +217,7 @@ public final class Simulation {
   private void searchForErasedRows(SimulatedCluster cluster) {
     ErasedRowSearch search = new ErasedRowSearch(schema, operations);
     for (SimulatedStoreServer server : cluster.storeServers) {
-      for (byte[] contents : server.listFileContents()) {
+      for (byte[] contents : server.getDisk().listContents()) {
         Operation.RowWrite row = search.findRow(contents);
         if (row != null) {
           String name = server.getHost().getName();

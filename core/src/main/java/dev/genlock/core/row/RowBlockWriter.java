@@ -92,13 +92,13 @@ public final class RowBlockWriter {
     return buffer;
   }
 
-  /** Empties the block and keeps its capacity. */
   /** Returns to an earlier {@link #size} and {@link #getRowCount}. */
   public void truncate(int earlierSize, int earlierRowCount) {
     size = earlierSize;
     rowCount = earlierRowCount;
   }
 
+  /** Empties the block and keeps its capacity. */
   public void clear() {
     size = 0;
     rowCount = 0;

@@ -146,18 +146,10 @@ class RowSpoolTest {
   }
 
   private ShardState createShard(int shardId, DataVersion version, long... eventTimes) {
-    ShardState state =
-        new ShardState(
-            shardId,
-            memory,
-            () -> {
-              throw new AssertionError("unexpected archive");
-            },
-            new SplittableRandom(1),
-            true);
+    ShardState state = new ShardState(shardId, memory, null, new SplittableRandom(1), true);
     var source =
         new CheckpointHeader.Source(SOURCE_ID, 0, List.of(), version.tableId(), 0, List.of(), null);
-    state.restore(new CheckpointHeader(2, 1, 1, List.of(source), List.of(), 0, 0));
+    state.restore(new CheckpointHeader(2, 1, 1, List.of(source), List.of(), 0, 0, 0));
     RowBlockWriter block = new RowBlockWriter();
     for (long eventMicros : eventTimes) {
       byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(eventMicros).array();

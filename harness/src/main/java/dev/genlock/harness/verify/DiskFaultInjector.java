@@ -122,6 +122,7 @@ final class DiskFaultInjector {
       files.add(data.resolve("layout.tmp"));
       files.add(directory.resolve("archives/1.rows"));
       files.add(data.resolve("00000000ffffffff.checkpoint"));
+      files.add(data.resolve("0000000000000001.rows"));
       files.add(data.resolve("7fffffffffffffff.spare"));
     } else if (node.role() == NodeRole.REGISTRY) {
       files.add(directory.resolve("identity.tmp"));

@@ -1,18 +1,21 @@
 package dev.genlock.simulator.machine;
 
 import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.file.RowFileIo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -33,6 +36,9 @@ public final class SimulatedDisk {
   private final long maxSyncNanos;
   private final int maxLogLength;
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
+  private final SortedMap<Long, List<byte @Nullable []>> rowFiles = new TreeMap<>();
+  private final List<SimulatedRowFiles> openRowFiles = new ArrayList<>();
+  private @Nullable Handle newestHandle;
   private @Nullable String clusterId;
   private long stalledUntilNanos;
   private long extraSyncNanos;
@@ -52,6 +58,15 @@ public final class SimulatedDisk {
 
   private record Change(Runnable persist, Runnable onDurable) {}
 
+  /** A start has met a damaged or missing file. */
+  public static final class CorruptionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CorruptionException(String message) {
+      super(message);
+    }
+  }
+
   /** Creates an empty disk. */
   public SimulatedDisk(Scheduler scheduler, String diskId, long maxSyncNanos, int maxLogLength) {
     this.scheduler = scheduler;
@@ -65,18 +80,46 @@ public final class SimulatedDisk {
   public SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk(scheduler, diskId, maxSyncNanos, maxLogLength);
     copy.shards.putAll(shards);
+    copy.rowFiles.putAll(rowFiles);
     copy.clusterId = clusterId;
     return copy;
   }
 
-  /** Returns every durable entry and checkpoint chunk. */
+  /** Returns every durable entry and checkpoint chunk, and every block of a row file. */
   public List<byte[]> listContents() {
     List<byte[]> contents = new ArrayList<>();
     for (ShardState shard : shards.values()) {
       contents.addAll(shard.entries.values());
       contents.addAll(shard.checkpoint == null ? List.of() : shard.checkpoint.chunks);
     }
+    Stream.concat(
+            rowFiles.values().stream(),
+            openRowFiles.stream().flatMap(files -> files.getTemporaryFiles().stream()))
+        .forEach(blocks -> blocks.stream().filter(Objects::nonNull).forEach(contents::add));
     return contents;
+  }
+
+  /** Returns the ids of the committed row files. */
+  public List<Long> listRowFiles() {
+    return List.copyOf(rowFiles.keySet());
+  }
+
+  /** Damages one random block of a committed row file, or deletes the file. */
+  public void damageRowFile(long fileId) {
+    List<byte @Nullable []> blocks =
+        new ArrayList<>(Objects.requireNonNull(rowFiles.remove(fileId)));
+    if (random.nextBoolean()) {
+      blocks.set(random.nextInt(blocks.size()), null);
+      rowFiles.put(fileId, blocks);
+    }
+  }
+
+  /** Gives {@code loop} access to the row files. Its process must have called {@link #open}. */
+  public RowFileIo openRowFiles(SimulatedLoop loop) {
+    openRowFiles.add(
+        new SimulatedRowFiles(
+            scheduler, random, loop, Objects.requireNonNull(newestHandle), rowFiles));
+    return openRowFiles.getLast();
   }
 
   /** Delays every sync until {@code durationNanos} from now. */
@@ -97,6 +140,8 @@ public final class SimulatedDisk {
   /** Opens the disk for the process of {@code loop}, until that process stops. */
   public ShardDisk open(SimulatedLoop loop) {
     Handle handle = new Handle(loop);
+    newestHandle = handle;
+    openRowFiles.clear();
     loop.process.addStopAction(handle::crash);
     return handle;
   }
@@ -119,7 +164,7 @@ public final class SimulatedDisk {
         + random.nextLong(maxSyncNanos / 10, maxSyncNanos);
   }
 
-  private final class Handle implements ShardDisk {
+  private final class Handle implements ShardDisk, SimulatedRowFiles.Device {
     private final SimulatedLoop loop;
     private final SortedMap<Integer, ArrayDeque<Change>> unsyncedChanges = new TreeMap<>();
     private final Map<Integer, Writer> writers = new HashMap<>();
@@ -272,15 +317,25 @@ public final class SimulatedDisk {
     }
 
     @Override
-    public void deleteShard(int shardId) {
+    public void deleteShard(int shardId, Runnable onDurable) {
       scheduler.incrementCounter("disk.shard_deleted");
       writers.remove(shardId);
       submitChange(
-          WriteFault.Kind.DELETION, shardId, new Change(() -> shards.remove(shardId), () -> {}));
+          WriteFault.Kind.DELETION, shardId, new Change(() -> shards.remove(shardId), onDurable));
     }
 
-    /** Returns whether the write is complete, although its sync may fail. */
-    private boolean beginWrite(WriteFault.Kind kind) {
+    @Override
+    public boolean hasFailed() {
+      return failed;
+    }
+
+    @Override
+    public long drawDelayNanos() {
+      return SimulatedDisk.this.drawDelayNanos();
+    }
+
+    @Override
+    public boolean beginWrite(WriteFault.Kind kind) {
       if (!loop.process.isRunning()) {
         return false;
       }
@@ -351,7 +406,7 @@ public final class SimulatedDisk {
       }
 
       @Override
-      public void finish(Runnable onDurable) {
+      public void finish(long tableFileBytes, Runnable onDurable) {
         if (writers.remove(shardId, this)) {
           submitChange(
               WriteFault.Kind.CHECKPOINT_END, shardId, new Change(this::persist, onDurable));

@@ -1,186 +1,166 @@
 package dev.genlock.store.archive;
 
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.file.RowFileIo;
+import dev.genlock.store.file.RowFileSet;
+import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.TableFactory;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the archives of one node and what they share: the pace at which adopted tables move to
- * files, the limit on rows that wait on the heap, and the overwriting of removed rows. Only the
- * protocol loop calls it.
+ * Owns the archives of one loop and what they share: the pace at which adopted tables move to
+ * files, the limit on rows that wait on the heap, and the rewrites, which run one at a time.
  *
  * <p>Until {@link #endRecovery}, the loop runs no tasks, so calls wait for the disk instead.
  */
-public final class ArchiveStore implements ArchiveFactory {
-  private static final long DRAIN_INTERVAL_NANOS = 2_000_000;
-  private static final long PURGE_INTERVAL_NANOS = 500_000;
+public final class ArchiveStore {
+  private static final long STEP_NANOS = 2_000_000;
 
-  /** The limit on all tails together, and on the write queue, in blocks. */
-  private static final int MAX_BUFFERED_BLOCK_COUNT = 32;
-
-  /** Each removal takes about 60 bytes of table memory until a purge, which this many start. */
+  /** Each removal takes about 60 bytes of table memory until a rewrite, which this many start. */
   static final int MAX_UNPURGED_REMOVAL_COUNT = 1 << 14;
 
-  final ArchiveFiles files;
-  final BlockCache cache;
-  final int blockBytes;
+  final RowFileSet files;
+  final EventLoop loop;
 
-  private final EventLoop loop;
   private final TableFactory memory;
-  private final LinkedHashSet<FileArchive> drainingArchives = new LinkedHashSet<>();
-  private final LinkedHashSet<FileArchive> archivesWithTail = new LinkedHashSet<>();
-  private final LinkedHashSet<FileArchive> archivesToPurge = new LinkedHashSet<>();
-  private final List<Runnable> purgeCallbacks = new ArrayList<>();
+  private final LinkedHashSet<RowArchive> drainingArchives = new LinkedHashSet<>();
+  private final LinkedHashSet<RowArchive> archivesWithTail = new LinkedHashSet<>();
+  private final LinkedHashSet<RowArchive> archivesWithRemovals = new LinkedHashSet<>();
+  private final LinkedHashSet<RowArchive> archivesToRewrite = new LinkedHashSet<>();
+  private @Nullable ArchiveRewrite rewrite;
   private long unpurgedRemovalCount;
-  private boolean isPurging;
   private long tailBytes;
-  private long nextFileId = 1;
-  private boolean isDrainScheduled;
+  private boolean isStepScheduled;
   private boolean isRecovering = true;
 
   /** {@code blockBytes} is the size of a file access, and of one step on the loop. */
-  public ArchiveStore(EventLoop loop, TableFactory memory, ArchiveFiles files, int blockBytes) {
+  public ArchiveStore(EventLoop loop, TableFactory memory, RowFileIo io, int blockBytes) {
     this.loop = loop;
     this.memory = memory;
-    this.files = files;
-    this.blockBytes = blockBytes;
-    cache = new BlockCache(loop, files);
+    files = new RowFileSet(loop, io, blockBytes);
   }
 
-  @Override
+  /** Returns the loop's files, which include those of tables. */
+  public RowFileSet getFiles() {
+    return files;
+  }
+
   public RowArchive createArchive() {
-    return new FileArchive(this, nextFileId++);
+    return new RowArchive(this);
   }
 
   /** From now on, no call blocks. */
   public void endRecovery() {
     isRecovering = false;
-    startPurgeIfDue();
+    files.startScrub();
+    scheduleStep();
   }
 
-  /**
-   * Reports once no file holds a row that was removed, or an archive that was dropped, before this
-   * call.
-   */
-  public void purge(Runnable onPurged) {
-    purgeCallbacks.add(onPurged);
-    startPurgeIfDue();
+  SourceTable createTable() {
+    return memory.createSourceTable(loop.getRandom().nextLong());
   }
 
-  RemovedRows createRemovedRows() {
-    return new RemovedRows(memory.createSourceTable(loop.getRandom().nextLong()));
-  }
-
-  void scheduleDrain(FileArchive archive) {
+  void scheduleDrain(RowArchive archive) {
     while (isRecovering && archive.hasAdoptedRows()) {
-      archive.drainRows(blockBytes);
+      archive.drainRows(files.getBlockBytes());
     }
     drainingArchives.add(archive);
-    scheduleDrainStep();
+    scheduleStep();
   }
 
-  boolean canDrain() {
-    return files.getQueuedBytes() < getMaxBufferedBytes();
+  /** Does nothing during a rewrite of {@code archive}, which may suffice. */
+  void scheduleRewrite(RowArchive archive) {
+    if (rewrite == null || rewrite.archive != archive) {
+      archivesToRewrite.add(archive);
+      scheduleStep();
+    }
   }
 
-  void recordTailGrowth(FileArchive archive, int previousSize, int size) {
+  void cancelRewrite(RowArchive archive) {
+    if (rewrite != null && rewrite.archive == archive) {
+      rewrite.close();
+    }
+  }
+
+  void endRewrite() {
+    rewrite = null;
+    startRewrite();
+  }
+
+  void recordTailGrowth(RowArchive archive, int previousSize, int size) {
     tailBytes += size - previousSize;
     if (previousSize == 0 && size > 0) {
       archivesWithTail.add(archive);
     }
-    if (size >= blockBytes) {
+    if (size >= files.getBlockBytes()) {
       archive.writeTail();
     }
-    while (tailBytes > getMaxBufferedBytes()) {
+    while (tailBytes > (long) RowFileSet.MAX_QUEUED_BLOCK_COUNT * files.getBlockBytes()) {
       archivesWithTail.getFirst().writeTail();
     }
-    if (isRecovering && !canDrain()) {
-      files.awaitWrites();
+    if (isRecovering) {
+      files.awaitQueueSpace();
     }
   }
 
-  void removeTail(FileArchive archive, int size) {
+  void removeTail(RowArchive archive, int size) {
     archivesWithTail.remove(archive);
     tailBytes -= size;
   }
 
-  void recordRemoval(FileArchive archive) {
-    archivesToPurge.add(archive);
-    unpurgedRemovalCount++;
-    startPurgeIfDue();
+  void recordRemoval(RowArchive archive) {
+    archivesWithRemovals.add(archive);
+    if (++unpurgedRemovalCount >= MAX_UNPURGED_REMOVAL_COUNT) {
+      archivesToRewrite.addAll(archivesWithRemovals);
+      archivesWithRemovals.clear();
+      unpurgedRemovalCount = 0;
+      scheduleStep();
+    }
   }
 
-  void removeArchive(FileArchive archive) {
+  void removeArchive(RowArchive archive) {
     drainingArchives.remove(archive);
-    archivesToPurge.remove(archive);
+    archivesWithRemovals.remove(archive);
+    archivesToRewrite.remove(archive);
+    cancelRewrite(archive);
   }
 
-  private long getMaxBufferedBytes() {
-    return (long) MAX_BUFFERED_BLOCK_COUNT * blockBytes;
-  }
-
-  private void scheduleDrainStep() {
-    if (!isDrainScheduled && !drainingArchives.isEmpty()) {
-      isDrainScheduled = true;
-      loop.schedule(DRAIN_INTERVAL_NANOS, this::runDrainStep);
+  private void scheduleStep() {
+    boolean hasWork =
+        !drainingArchives.isEmpty() || (rewrite == null && !archivesToRewrite.isEmpty());
+    if (hasWork && !isStepScheduled && !isRecovering) {
+      isStepScheduled = true;
+      loop.schedule(STEP_NANOS, this::runStep);
     }
   }
 
   /** Drains one table after the other, because each returns its memory only at its end. */
-  private void runDrainStep() {
-    isDrainScheduled = false;
+  private void runStep() {
+    isStepScheduled = false;
     while (!drainingArchives.isEmpty() && !drainingArchives.getFirst().hasAdoptedRows()) {
       drainingArchives.removeFirst();
     }
-    scheduleDrainStep();
-    if (!drainingArchives.isEmpty() && canDrain()) {
-      drainingArchives.getFirst().drainRows(blockBytes);
+    if (!drainingArchives.isEmpty() && files.canWrite()) {
+      drainingArchives.getFirst().drainRows(files.getBlockBytes());
     }
+    startRewrite();
   }
 
-  private void startPurgeIfDue() {
-    if (isPurging
-        || (purgeCallbacks.isEmpty()
-            && (isRecovering || unpurgedRemovalCount < MAX_UNPURGED_REMOVAL_COUNT))) {
-      return;
+  private void startRewrite() {
+    RowArchive archive =
+        rewrite != null
+            ? null
+            : archivesToRewrite.stream()
+                .filter(candidate -> !candidate.hasAdoptedRows() && !candidate.isDamaged())
+                .findFirst()
+                .orElse(null);
+    if (archive != null) {
+      archivesToRewrite.remove(archive);
+      archivesWithRemovals.remove(archive);
+      rewrite = new ArchiveRewrite(this, archive);
+      loop.execute(rewrite::runStep);
     }
-    ArrayDeque<FileArchive> archives = new ArrayDeque<>(archivesToPurge);
-    List<Runnable> callbacks = List.copyOf(purgeCallbacks);
-    archivesToPurge.clear();
-    purgeCallbacks.clear();
-    unpurgedRemovalCount = 0;
-    isPurging = true;
-    archives.forEach(FileArchive::beginPurge);
-    purgeBlocks(
-        archives,
-        0,
-        () -> {
-          isPurging = false;
-          callbacks.forEach(Runnable::run);
-          startPurgeIfDue();
-        });
-  }
-
-  private void purgeBlocks(ArrayDeque<FileArchive> archives, int firstIndex, Runnable onPurged) {
-    int index = firstIndex;
-    for (; !archives.isEmpty() && index >= archives.getFirst().getBlockCount(); index = 0) {
-      if (archives.getFirst().hasAdoptedRows()) {
-        // Its drain still needs the removals.
-        int waitingIndex = index;
-        loop.schedule(DRAIN_INTERVAL_NANOS, () -> purgeBlocks(archives, waitingIndex, onPurged));
-        return;
-      }
-      archives.removeFirst().endPurge();
-    }
-    if (archives.isEmpty()) {
-      files.sync(onPurged);
-      return;
-    }
-    int nextIndex = index + 1;
-    Runnable nextStep = () -> purgeBlocks(archives, nextIndex, onPurged);
-    archives.getFirst().purgeBlock(index, () -> loop.schedule(PURGE_INTERVAL_NANOS, nextStep));
+    scheduleStep();
   }
 }

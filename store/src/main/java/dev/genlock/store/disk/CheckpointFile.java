@@ -31,11 +31,11 @@ final class CheckpointFile {
   }
 
   /** Makes the file and its directory entry durable. */
-  Checkpoint finishFile(long index) {
+  Checkpoint finishFile(long index, long tableFileBytes) {
     try (RecordFileWriter output = getWriter()) {
       output.sync();
       DurableFiles.syncPath(directory.getPath());
-      return new Checkpoint(index, fileId, output.getSize());
+      return new Checkpoint(index, fileId, output.getSize(), tableFileBytes);
     }
   }
 

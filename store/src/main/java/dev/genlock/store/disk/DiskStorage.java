@@ -289,7 +289,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public void deleteShard(int shardId) {
+  public void deleteShard(int shardId, Runnable onDurable) {
     PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
     if (checkpoint != null) {
       checkpoint.discard();
@@ -297,6 +297,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     if (index.findShard(shardId) != null) {
       replaceCheckpoint(new DiskRecord(RecordType.DELETE, shardId, 0, new byte[0]));
     }
+    log.notifyWhenDurable(onDurable);
   }
 
   /**
@@ -506,14 +507,14 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     }
 
     @Override
-    public void finish(Runnable onDurable) {
+    public void finish(long tableFileBytes, Runnable onDurable) {
       checkWritable();
       writable = false;
       runInBackground(
           checkpointThread,
           () -> {
             if (!discarded) {
-              Checkpoint checkpoint = file.finishFile(index);
+              Checkpoint checkpoint = file.finishFile(index, tableFileBytes);
               runUnlessDiscarded(() -> commit(checkpoint, onDurable));
             }
           });

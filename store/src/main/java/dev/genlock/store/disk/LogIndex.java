@@ -26,6 +26,7 @@ final class LogIndex {
   private final List<Segment> segments = new ArrayList<>();
   private long endPosition;
   private long checkpointBytes;
+  private long tableFileBytes;
 
   SortedMap<Integer, ShardLog> getShards() {
     return Collections.unmodifiableSortedMap(shards);
@@ -73,12 +74,12 @@ final class LogIndex {
     switch (record.type()) {
       case ENTRY -> shard.addEntry(record.index(), endPosition);
       case CHECKPOINT -> {
-        checkpointBytes -= shard.getCheckpointSize();
+        addCheckpointSize(shard, -1);
         shard.setCheckpoint(Checkpoint.fromRecord(record));
-        checkpointBytes += shard.getCheckpointSize();
+        addCheckpointSize(shard, 1);
       }
       case DELETE -> {
-        checkpointBytes -= shard.getCheckpointSize();
+        addCheckpointSize(shard, -1);
         shards.remove(record.shardId());
       }
       case COPY -> shard.addCopy(record.index(), endPosition);
@@ -102,8 +103,16 @@ final class LogIndex {
     return removedPositions;
   }
 
+  private void addCheckpointSize(ShardLog shard, int sign) {
+    Checkpoint checkpoint = shard.getCheckpoint();
+    if (checkpoint != null) {
+      checkpointBytes += sign * checkpoint.fileSize();
+      tableFileBytes += sign * checkpoint.tableFileBytes();
+    }
+  }
+
   long getWeightLimit(long minLogWeight) {
-    return Math.max(minLogWeight, checkpointBytes);
+    return Math.max(minLogWeight, checkpointBytes + tableFileBytes);
   }
 
   /** Returns the position before which the log weighs more than {@code weight}, or 0. */

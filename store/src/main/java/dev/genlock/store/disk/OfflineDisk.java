@@ -35,6 +35,10 @@ public final class OfflineDisk implements AutoCloseable {
     }
   }
 
+  public Path getPath() {
+    return directory.getPath().resolveSibling(".");
+  }
+
   public String getDiskId() {
     return directory.getDiskId();
   }

@@ -71,15 +71,20 @@ public interface ShardDisk {
    * Deletes a shard, together with any checkpoint in progress or finishing, whose writer must not
    * be used again. A later append at index 1 or a checkpoint starts the shard again.
    */
-  void deleteShard(int shardId);
+  void deleteShard(int shardId, Runnable onDurable);
 
   /** A checkpoint in progress. A crash before {@link #finish} completes keeps the old state. */
   interface CheckpointWriter {
     /** Adds a chunk. {@code onWritten} provides flow control and does not imply durability. */
     void write(byte[] chunk, Runnable onWritten);
 
-    /** Makes the checkpoint durable, after every append of the shard submitted before this call. */
-    void finish(Runnable onDurable);
+    /**
+     * Makes the checkpoint durable, after every append of the shard submitted before this call.
+     *
+     * @param tableFileBytes the size of the other files that a start reads for it. The log may grow
+     *     by as much.
+     */
+    void finish(long tableFileBytes, Runnable onDurable);
 
     /** Discards the checkpoint. Not allowed after {@link #finish}. */
     void abort();

@@ -22,10 +22,6 @@ final class ShardLog {
     return checkpoint == null ? 0 : checkpoint.index();
   }
 
-  long getCheckpointSize() {
-    return checkpoint == null ? 0 : checkpoint.fileSize();
-  }
-
   long getFirstIndex() {
     return firstIndex;
   }

@@ -13,11 +13,11 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
-import dev.genlock.store.archive.ArchiveFiles;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.congestion.CongestionController;
 import dev.genlock.store.congestion.SlownessReporter;
 import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.lease.BackfillReportQueue;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
@@ -88,7 +88,7 @@ public final class StoreNode {
       Network network,
       ShardDisk disk,
       TableFactory tables,
-      ArchiveFiles archiveFiles,
+      RowFileIo rowFiles,
       TransformCompiler compiler,
       WorkerPool workers,
       MeterRegistry meterRegistry,
@@ -130,7 +130,7 @@ public final class StoreNode {
             host.loop, settings.batchLimits(), session::getLease, links, host.meterRegistry);
     archives =
         new ArchiveStore(
-            host.loop, host.tables, host.archiveFiles, settings.batchLimits().chunkBytes());
+            host.loop, host.tables, host.rowFiles, settings.batchLimits().chunkBytes());
     replicas =
         new ReplicaSet(
             new ReplicaContext(
@@ -191,6 +191,7 @@ public final class StoreNode {
    */
   public void start(RegistryPosition savedPosition, Runnable beforeRegistration) {
     replicas.recover();
+    host.rowFiles.deleteOtherFiles(archives.getFiles().getFileIds());
     archives.endRecovery();
     beforeRegistration.run();
     session.start(savedPosition);

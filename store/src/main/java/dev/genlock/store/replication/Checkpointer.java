@@ -1,7 +1,8 @@
 package dev.genlock.store.replication;
 
-import dev.genlock.store.disk.ShardDisk;
-import dev.genlock.store.state.StateScan;
+import dev.genlock.store.state.CheckpointContent;
+import dev.genlock.store.state.CheckpointScan;
+import dev.genlock.store.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,22 +12,26 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the checkpoints that the disk asks for, and those of shards that have shrunk, one at a
- * time and one chunk per loop task, so that the node keeps serving.
+ * Writes the checkpoints that the disk asks for, and those of shards that have shrunk, changed data
+ * versions or lost a file, one at a time and one chunk per loop task, so that the node keeps
+ * serving.
  *
  * <p>Shards tend to become due together. Their checkpoints are therefore paced at a multiple of the
  * log's growth, which spreads their CPU and disk time and still outruns the log. During a purge
- * they are also fast enough to write every shard within a fixed time.
+ * they are also fast enough to write every shard within a fixed time. Those that shorten a start or
+ * repair damage run at a fixed, higher rate.
  */
 final class Checkpointer {
   private static final double LOG_RATE_MULTIPLE = 1.5;
   private static final long MIN_BYTES_PER_TICK = 512 << 10;
   private static final long PURGE_TICKS = TimeUnit.SECONDS.toNanos(200) / ReplicaContext.TICK_NANOS;
+  private static final long URGENT_BYTES_PER_TICK = 8 << 20;
   private static final int SIZE_CHECK_TICKS = 20;
 
   private final ReplicaContext context;
   private final Map<Integer, ShardReplica> replicas;
   private final Set<Integer> shrunkShardIds = new TreeSet<>();
+  private final Set<Integer> urgentShardIds = new TreeSet<>();
   private @Nullable Job job;
 
   private long tickCount;
@@ -35,8 +40,7 @@ final class Checkpointer {
   private long bytesPerTick = MIN_BYTES_PER_TICK;
 
   /** A job ends silently when its replica's disk content is deleted. */
-  private record Job(
-      ShardLog log, long diskVersion, StateScan scan, ShardDisk.CheckpointWriter writer) {
+  private record Job(ShardLog log, long diskVersion, CheckpointScan scan, boolean isUrgent) {
     boolean isCurrent() {
       return log.getDiskVersion() == diskVersion;
     }
@@ -69,6 +73,7 @@ final class Checkpointer {
           }
         });
     shardIds.addAll(context.disk.listShardsToCheckpoint());
+    shardIds.addAll(urgentShardIds);
     shardIds.addAll(shrunkShardIds);
     for (int shardId : shardIds) {
       ShardReplica replica = replicas.get(shardId);
@@ -76,20 +81,17 @@ final class Checkpointer {
         continue;
       }
       ShardLog log = replica.getLog();
-      if (!log.hasCommitsSinceCheckpoint()) {
+      boolean isUrgent = urgentShardIds.remove(shardId);
+      if (!log.hasCommitsSinceCheckpoint() && !log.checkpoints.hasReplaceableDamage()) {
         log.moveUncommittedEntries();
       } else {
         log.markCheckpoint();
         shrunkShardIds.remove(shardId);
-        StateScan scan =
-            new StateScan(replica.getState(), log.getCommitIndex(), log.getCommitTerm(), true);
-        job =
-            new Job(
-                log,
-                log.getDiskVersion(),
-                scan,
-                context.disk.beginCheckpoint(
-                    shardId, log.getCommitIndex(), scan.getHeader().encode()));
+        ShardState state = replica.getState();
+        CheckpointContent content =
+            log.checkpoints.beginCheckpoint(
+                state.createHeader(log.getCommitIndex(), log.getCommitTerm()));
+        job = new Job(log, log.getDiskVersion(), new CheckpointScan(state, content), isUrgent);
         writeChunk(job);
         return;
       }
@@ -107,11 +109,14 @@ final class Checkpointer {
   private void checkSizes() {
     totalByteCount = 0;
     shrunkShardIds.clear();
+    urgentShardIds.clear();
     for (ShardReplica replica : replicas.values()) {
       ShardLog log = replica.getLog();
       if (log.hasDisk()) {
         totalByteCount += replica.getState().getTotalByteCount();
-        if (log.hasCommitsSinceCheckpoint() && log.hasShrunkSinceCheckpoint()) {
+        if (log.checkpoints.hasCostlyReplay() || log.checkpoints.hasReplaceableDamage()) {
+          urgentShardIds.add(replica.getState().getShardId());
+        } else if (log.checkpoints.hasShrunk()) {
           shrunkShardIds.add(replica.getState().getShardId());
         }
       }
@@ -122,28 +127,24 @@ final class Checkpointer {
     if (!current.isCurrent()) {
       return;
     }
-    if (!current.scan.isFinished()) {
-      long startNanos = context.loop.getNanoTime();
-      byte[] chunk = current.scan.readChunk(context.limits.chunkBytes());
-      if (chunk.length == 0 && !current.scan.isFinished()) {
-        context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> writeChunk(current));
-        return;
-      }
-      long nextNanos = startNanos + chunk.length * ReplicaContext.TICK_NANOS / bytesPerTick;
-      current.writer.write(
-          chunk,
-          () ->
-              context.loop.schedule(
-                  Math.max(0, nextNanos - context.loop.getNanoTime()), () -> writeChunk(current)));
-      return;
-    }
-    current.writer.finish(
-        () -> {
-          if (current.isCurrent()) {
+    long startNanos = context.loop.getNanoTime();
+    int byteCount = current.scan.runStep(context.limits.chunkBytes());
+    if (byteCount == CheckpointScan.WAITING) {
+      context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> writeChunk(current));
+    } else if (current.scan.isFinished()) {
+      current.log.checkpoints.finishCheckpoint(
+          () -> {
             context.metrics.checkpoints.increment();
             job = null;
             current.log.handleCheckpoint();
-          }
-        });
+          });
+    } else {
+      long rate = Math.max(bytesPerTick, current.isUrgent ? URGENT_BYTES_PER_TICK : 0);
+      long nextNanos = startNanos + byteCount * ReplicaContext.TICK_NANOS / rate;
+      current.log.checkpoints.writeChunks(
+          () ->
+              context.loop.schedule(
+                  Math.max(0, nextNanos - context.loop.getNanoTime()), () -> writeChunk(current)));
+    }
   }
 }

@@ -8,6 +8,8 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
+import dev.genlock.store.replication.PeerMessage.ArchivePage;
+import dev.genlock.store.replication.PeerMessage.ArchiveRequest;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
@@ -73,6 +75,8 @@ public final class PeerFrames {
   private static final byte SNAPSHOT_NEEDED = 40;
   private static final byte SNAPSHOT_REQUEST = 41;
   private static final byte SNAPSHOT_END = 42;
+  private static final byte ARCHIVE_REQUEST = 43;
+  private static final byte ARCHIVE_PAGE = 44;
   private static final byte PROXY_REQUEST = 48;
   private static final byte PROXY_REPLY = 49;
   private static final byte FRAGMENT = 50;
@@ -191,6 +195,19 @@ public final class PeerFrames {
               .putLong(request.snapshotId())
               .putInt(request.sequence());
       case SnapshotEnd end -> putHeader(SNAPSHOT_END, message).putLong(end.snapshotId());
+      case ArchiveRequest request -> {
+        putHeader(ARCHIVE_REQUEST, message)
+            .putLong(request.requestId())
+            .putInt(request.versionId());
+        output.putLong(request.minIndex()).putLong(request.archiveId()).putLong(request.cursor());
+      }
+      case ArchivePage page -> {
+        putHeader(ARCHIVE_PAGE, message)
+            .putLong(page.requestId())
+            .putLong(page.archiveId())
+            .putLong(page.nextCursor());
+        putBytes(page.rows());
+      }
       case Import rows -> {
         putHeader(IMPORT, message)
             .putInt(rows.oldShardId())
@@ -319,6 +336,18 @@ public final class PeerFrames {
       case SNAPSHOT_NEEDED -> new SnapshotNeeded(shardId, term, input.getLong());
       case SNAPSHOT_REQUEST -> new SnapshotRequest(shardId, term, input.getLong(), input.getInt());
       case SNAPSHOT_END -> new SnapshotEnd(shardId, term, input.getLong());
+      case ARCHIVE_REQUEST ->
+          new ArchiveRequest(
+              shardId,
+              term,
+              input.getLong(),
+              input.getInt(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong());
+      case ARCHIVE_PAGE ->
+          new ArchivePage(
+              shardId, input.getLong(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT ->
           new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());

@@ -196,6 +196,26 @@ public sealed interface PeerMessage {
   /** Either side refuses, abandons or has completed the transfer of a {@link SnapshotRequest}. */
   record SnapshotEnd(int shardId, long term, long snapshotId) implements PeerMessage {}
 
+  /**
+   * Asks a voter for a page of an archive, once it has applied the entry at {@code minIndex}.
+   *
+   * @param archiveId that of the page that {@code cursor} comes from, unless {@code cursor} is 0
+   */
+  record ArchiveRequest(
+      int shardId,
+      long term,
+      long requestId,
+      int versionId,
+      long minIndex,
+      long archiveId,
+      long cursor)
+      implements PeerMessage {}
+
+  /** Answers an {@link ArchiveRequest}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ArchivePage(int shardId, long requestId, long archiveId, long nextCursor, byte[] rows)
+      implements PeerMessage {}
+
   /** Fences a durable member during cold recovery and asks for the end of its log. */
   record LogQuery(int shardId, long term) implements PeerMessage {}
 

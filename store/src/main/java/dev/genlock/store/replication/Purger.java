@@ -3,13 +3,14 @@ package dev.genlock.store.replication;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ShardDisk;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Removes the bytes of erased rows from a node's files, in rounds.
  *
  * <p>A round begins when every replica on the disk has applied an erasure. The rows are then only
- * in earlier log entries, in the checkpoints that precede those, and in removed rows of archives,
- * all of which the round removes. Erasures that arrive meanwhile share the next round.
+ * in earlier log entries, in the checkpoints that precede those, and in the files of those
+ * checkpoints, all of which the round removes. Erasures that arrive meanwhile share the next round.
  *
  * <p>The result is not saved, so each process purges once. It also falls when a replica stores data
  * from before an erasure.
@@ -19,7 +20,7 @@ final class Purger {
   private final ArchiveStore archives;
   private long purgedEpoch;
   private long roundEpoch;
-  private int unfinishedPartCount;
+  private boolean isActive;
 
   Purger(ShardDisk disk, ArchiveStore archives) {
     this.disk = disk;
@@ -32,7 +33,7 @@ final class Purger {
   }
 
   boolean isActive() {
-    return unfinishedPartCount > 0;
+    return isActive;
   }
 
   /** Records that a replica writes data which only the erasures up to {@code epoch} precede. */
@@ -53,15 +54,14 @@ final class Purger {
       }
     }
     if (roundEpoch > purgedEpoch) {
-      unfinishedPartCount = 2;
-      disk.purge(this::finishPart);
-      archives.purge(this::finishPart);
+      isActive = true;
+      // Each checkpoint releases the files that it replaces.
+      disk.purge(() -> archives.getFiles().commitFiles(List.of(), this::finishRound));
     }
   }
 
-  private void finishPart() {
-    if (--unfinishedPartCount == 0) {
-      purgedEpoch = roundEpoch;
-    }
+  private void finishRound() {
+    isActive = false;
+    purgedEpoch = roundEpoch;
   }
 }

@@ -2,7 +2,6 @@ package dev.genlock.store.replication;
 
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.RegistrySession;
@@ -27,7 +26,7 @@ public final class ReplicaContext {
   final EventLoop loop;
   final ShardDisk disk;
   final TableFactory memory;
-  final ArchiveFactory archives;
+  final ArchiveStore archives;
   final Purger purger;
   final PeerLinks links;
   final RegistrySession session;

@@ -50,13 +50,13 @@ public final class ReplicaSet {
           @Override
           public void onCheckpoint(int shardId, long index, byte[] encodedHeader) {
             CheckpointHeader header = CheckpointHeader.decode(encodedHeader);
-            getOrCreate(shardId, ReplicaKind.VOTER).getState().restore(header);
+            getOrCreate(shardId, ReplicaKind.VOTER).getLog().checkpoints.recoverHeader(header);
             getOrCreate(shardId, ReplicaKind.VOTER).getLog().startAfter(header);
           }
 
           @Override
           public void onChunk(int shardId, byte[] chunk) {
-            getOrCreate(shardId, ReplicaKind.VOTER).getState().loadChunk(chunk);
+            getOrCreate(shardId, ReplicaKind.VOTER).getLog().checkpoints.recoverChunk(chunk);
             context.memory.reclaim();
           }
 

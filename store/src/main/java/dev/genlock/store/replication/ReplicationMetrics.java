@@ -9,6 +9,7 @@ public final class ReplicationMetrics {
   final Counter primaryTerms;
   final Counter coldRecoveries;
   final Counter snapshots;
+  final Counter archiveRepairs;
   final Counter truncations;
   final Counter commitQueries;
   final Counter witnessedReads;
@@ -27,6 +28,7 @@ public final class ReplicationMetrics {
     primaryTerms = registry.counter("genlock.store.primary.terms");
     coldRecoveries = registry.counter("genlock.store.cold.recoveries");
     snapshots = registry.counter("genlock.store.snapshots.installed");
+    archiveRepairs = registry.counter("genlock.store.archives.repaired");
     truncations = registry.counter("genlock.store.log.truncations");
     commitQueries = registry.counter("genlock.store.commit.queries");
     witnessedReads = registry.counter("genlock.store.witnessed.reads");

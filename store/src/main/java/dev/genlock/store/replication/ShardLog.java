@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * state and leaves it only on disk. A cache has no disk, so an entry counts as stored at once.
  */
 final class ShardLog {
-  private static final long MIN_SHRINKAGE_BYTES = 1 << 20;
+  final ShardCheckpoints checkpoints;
 
   private final ShardState state;
   private final ReplicaContext context;
@@ -31,9 +31,6 @@ final class ShardLog {
   private long truncationCount;
   private long lastAppendNanos;
 
-  /** The largest size of the state that was observed since the checkpoint began. */
-  private long peakByteCount;
-
   /** Grows when the disk content is deleted, which invalidates earlier disk callbacks. */
   private long diskVersion;
 
@@ -42,6 +39,7 @@ final class ShardLog {
     this.context = context;
     this.kind = kind;
     this.onStored = onStored;
+    checkpoints = new ShardCheckpoints(state, context);
   }
 
   ReplicaKind getKind() {
@@ -168,10 +166,8 @@ final class ShardLog {
       pendingKeys = PendingKeys.NONE;
     }
     while (commitIndex < index) {
-      if (commitIndex == checkpointIndex) {
-        peakByteCount = state.getTotalByteCount();
-      }
       LogEntry entry = uncommitted.removeFirst();
+      checkpoints.recordEntry(entry.getBytes().length);
       state.apply(entry);
       commitIndex++;
       commitTerm = entry.getTerm();
@@ -180,13 +176,6 @@ final class ShardLog {
 
   boolean hasCommitsSinceCheckpoint() {
     return commitIndex > checkpointIndex;
-  }
-
-  /** Returns whether a new checkpoint would be much smaller than the shard's data on disk. */
-  boolean hasShrunkSinceCheckpoint() {
-    long byteCount = state.getTotalByteCount();
-    peakByteCount = Math.max(peakByteCount, byteCount);
-    return peakByteCount - byteCount >= Math.max(MIN_SHRINKAGE_BYTES, peakByteCount / 4);
   }
 
   /** Requires that the disk's checkpoint holds every committed entry. */
@@ -292,7 +281,7 @@ final class ShardLog {
     diskVersion++;
     needsFirstCheckpoint = false;
     if (hasDisk()) {
-      context.disk.deleteShard(state.getShardId());
+      checkpoints.deleteShard();
     }
   }
 

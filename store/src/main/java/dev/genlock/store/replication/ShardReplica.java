@@ -42,6 +42,7 @@ public final class ShardReplica {
   private final CommitPromises promises;
   private final EntryVisibility visibility;
   private final SnapshotDonor snapshotDonor;
+  private final ArchiveRepairer archiveRepairer;
   private @Nullable Roster roster;
   private ReplicaRole role;
   private long replicaId;
@@ -69,6 +70,7 @@ public final class ShardReplica {
             shardId, log, visibility, context, this::sendCommitQuery, this::sendWitnessQueries);
     witnessPoll = new CommitWitnessPoll(log, context);
     snapshotDonor = new SnapshotDonor(this, context);
+    archiveRepairer = new ArchiveRepairer(this, context);
     role = new Follower(this, context, 0, "");
   }
 
@@ -242,6 +244,7 @@ public final class ShardReplica {
       role.tick(suspects);
     }
     snapshotDonor.tick();
+    archiveRepairer.tick();
     if (isConfirmationLate()) {
       readBarrier.failAll();
     }
@@ -264,6 +267,9 @@ public final class ShardReplica {
       }
       case WitnessReply reply -> handleWitnessReply(sender, reply);
       case SnapshotRequest request -> snapshotDonor.handleRequest(sender.nodeId(), request);
+      case PeerMessage.ArchiveRequest request ->
+          archiveRepairer.handleRequest(sender.nodeId(), request);
+      case PeerMessage.ArchivePage page -> archiveRepairer.handlePage(page);
       case SnapshotEnd end -> {
         snapshotDonor.endTransfer(end.snapshotId());
         role.receive(sender, end);
@@ -376,6 +382,7 @@ public final class ShardReplica {
     role = new Follower(this, context, nextTerm, nextPrimaryId);
     formerRole.close();
     snapshotDonor.close();
+    archiveRepairer.close();
   }
 
   private void handleStored() {

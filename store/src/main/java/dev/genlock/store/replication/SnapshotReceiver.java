@@ -1,9 +1,9 @@
 package dev.genlock.store.replication;
 
-import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.SnapshotLoader;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +20,14 @@ final class SnapshotReceiver {
   private static final class Transfer {
     final long snapshotId;
     final CheckpointHeader header;
-    final ShardDisk.@Nullable CheckpointWriter writer;
+    final @Nullable SnapshotLoader loader;
     int receivedSequence = -1;
     int storedSequence = -1;
 
-    Transfer(
-        long snapshotId, CheckpointHeader header, ShardDisk.@Nullable CheckpointWriter writer) {
+    Transfer(long snapshotId, CheckpointHeader header, @Nullable SnapshotLoader loader) {
       this.snapshotId = snapshotId;
       this.header = header;
-      this.writer = writer;
+      this.loader = loader;
     }
   }
 
@@ -56,11 +55,9 @@ final class SnapshotReceiver {
     if (log.hasDisk()) {
       context.purger.recordWrite(header.erasedEpoch());
     }
-    ShardDisk.CheckpointWriter writer =
-        log.hasDisk()
-            ? context.disk.beginCheckpoint(state.getShardId(), header.index(), header.encode())
-            : null;
-    transfer = new Transfer(snapshotId, header, writer);
+    SnapshotLoader loader =
+        log.hasDisk() ? new SnapshotLoader(state, log.checkpoints.beginCheckpoint(header)) : null;
+    transfer = new Transfer(snapshotId, header, loader);
     return true;
   }
 
@@ -92,16 +89,26 @@ final class SnapshotReceiver {
             onChunkStored.accept(chunk.sequence());
           }
         };
-    if (chunk.sequence() > 0) {
-      state.loadChunk(chunk.data());
-    }
-    if (chunk.sequence() == 0 || current.writer == null) {
+    if (chunk.sequence() == 0) {
       onStored.run();
-    } else if (chunk.last()) {
-      current.writer.write(chunk.data(), () -> {});
-      current.writer.finish(onStored);
+    } else if (current.loader == null) {
+      state.loadChunk(chunk.data());
+      onStored.run();
     } else {
-      current.writer.write(chunk.data(), onStored);
+      current.loader.addChunk(chunk.data(), chunk.last());
+      if (chunk.last()) {
+        log.checkpoints.finishCheckpoint(onStored);
+      } else {
+        log.checkpoints.writeChunks(() -> runWhenWritable(onStored));
+      }
+    }
+  }
+
+  private void runWhenWritable(Runnable task) {
+    if (state.getFiles().canWrite()) {
+      task.run();
+    } else {
+      context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> runWhenWritable(task));
     }
   }
 

@@ -6,11 +6,12 @@ import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.RegistryPosition;
-import dev.genlock.store.archive.ArchiveFactory;
+import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.disk.OfflineDisk;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.FileChunks;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
@@ -60,12 +61,14 @@ public final class StoreDirectories implements AutoCloseable {
       return directories;
     } catch (RuntimeException e) {
       directories.close();
-      throw e instanceof DiskException
-          ? GenlockException.invalidArgument(
-              e.getMessage()
-                  + "; stop its node, make the directory writable, or leave the directory out")
-          : e;
+      throw e instanceof DiskException failure ? createRefusal(failure) : e;
     }
+  }
+
+  private static GenlockException createRefusal(DiskException failure) {
+    return GenlockException.invalidArgument(
+        failure.getMessage()
+            + "; stop its node, make the directory writable, or leave the directory out");
   }
 
   private void addDirectory(Path path, String clusterId) {
@@ -145,7 +148,7 @@ public final class StoreDirectories implements AutoCloseable {
 
   /**
    * Passes on the state of each serving shard of {@code image} of which a voter's directory was
-   * given. Only incomplete and recovered shards have their archives, whose files are in {@code
+   * given. Only incomplete and recovered shards have their archives, whose new files are in {@code
    * scratchDirectory}.
    */
   public void readShards(ClusterImage image, Path scratchDirectory, Consumer<ShardState> consumer) {
@@ -169,19 +172,15 @@ public final class StoreDirectories implements AutoCloseable {
       Path scratchDirectory,
       Consumer<ShardState> consumer) {
     try (TableMemory memory = new TableMemory();
-        OfflineArchiveFiles files = new OfflineArchiveFiles(scratchDirectory)) {
-      ArchiveFactory archives = files.createFactory(memory);
+        OfflineRowFileIo files = new OfflineRowFileIo(disk.getPath(), scratchDirectory)) {
+      ArchiveStore archives = files.createArchiveStore(memory);
       Map<Integer, ShardState> states = new TreeMap<>();
       shardIds.forEach(
           id ->
               states.put(
                   id,
                   new ShardState(
-                      id,
-                      memory,
-                      mergedIds.contains(id) ? archives : DiscardingArchive::new,
-                      new SplittableRandom(),
-                      true)));
+                      id, memory, archives, new SplittableRandom(), mergedIds.contains(id))));
       disk.replayShards(
           new ShardDisk.RecoveryVisitor() {
             @Override
@@ -191,7 +190,8 @@ public final class StoreDirectories implements AutoCloseable {
 
             @Override
             public void onChunk(int shardId, byte[] chunk) {
-              changeState(shardId, state -> state.loadChunk(chunk));
+              // The reference to a file is never released, so the file stays.
+              changeState(shardId, state -> FileChunks.loadChunk(state, chunk));
             }
 
             @Override
@@ -205,6 +205,8 @@ public final class StoreDirectories implements AutoCloseable {
             }
           });
       states.values().forEach(consumer);
+    } catch (DiskException e) {
+      throw createRefusal(e);
     }
   }
 

@@ -7,9 +7,9 @@ import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.archive.MemoryArchiveFiles;
-import dev.genlock.store.disk.ArchiveDirectory;
 import dev.genlock.store.disk.DiskStorage;
+import dev.genlock.store.disk.RowFileDirectory;
+import dev.genlock.store.file.MemoryRowFileIo;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.scheduling.ThreadPriority;
@@ -35,7 +35,7 @@ final class StoreIncarnation implements AutoCloseable {
   private final WorkerThreads workers;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile @Nullable DiskStorage disk;
-  private volatile @Nullable ArchiveDirectory archives;
+  private volatile @Nullable RowFileDirectory archives;
   private volatile @Nullable StoreNode node;
   private @Nullable LayoutSaver layoutSaver;
 
@@ -51,9 +51,13 @@ final class StoreIncarnation implements AutoCloseable {
     loop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.PROTOCOL_LOOP));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
-    ArchiveDirectory archiveDirectory =
-        new ArchiveDirectory(settings.dataDirectory(), loop, failure::complete);
-    archives = archiveDirectory;
+    RowFileDirectory rowFileDirectory =
+        new RowFileDirectory(
+            settings.dataDirectory(),
+            RowFileDirectory.createTemporaryDirectory(settings.dataDirectory()),
+            loop,
+            failure::complete);
+    archives = rowFileDirectory;
     StoreNode.Host host =
         new StoreNode.Host(
             loop,
@@ -61,7 +65,7 @@ final class StoreIncarnation implements AutoCloseable {
             network,
             storage,
             memory,
-            archiveDirectory,
+            rowFileDirectory,
             workers,
             workers,
             meterRegistry,
@@ -126,7 +130,7 @@ final class StoreIncarnation implements AutoCloseable {
                           warmupNetwork,
                           storage,
                           warmupMemory,
-                          new MemoryArchiveFiles(warmupLoop),
+                          new MemoryRowFileIo(warmupLoop),
                           workers,
                           workers,
                           warmup.meterRegistry(),
@@ -160,10 +164,10 @@ final class StoreIncarnation implements AutoCloseable {
 
   long getDiskBytes() {
     DiskStorage storage = disk;
-    ArchiveDirectory archiveDirectory = archives;
-    return storage == null || archiveDirectory == null
+    RowFileDirectory rowFileDirectory = archives;
+    return storage == null || rowFileDirectory == null
         ? 0
-        : storage.getUsedBytes() + archiveDirectory.getUsedBytes();
+        : storage.getUsedBytes() + rowFileDirectory.measureFiles();
   }
 
   /** Tells the registry why the node stops, and waits briefly until it has left its shards. */
@@ -188,9 +192,9 @@ final class StoreIncarnation implements AutoCloseable {
     // The archive files go first, while the storage still holds the directory's lock.
     try (memory;
         var _ = disk) {
-      ArchiveDirectory archiveDirectory = archives;
-      if (archiveDirectory != null) {
-        archiveDirectory.close();
+      RowFileDirectory rowFileDirectory = archives;
+      if (rowFileDirectory != null) {
+        rowFileDirectory.close();
       }
     }
   }

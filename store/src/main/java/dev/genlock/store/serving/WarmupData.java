@@ -53,15 +53,7 @@ final class WarmupData {
   WarmupData(TableFactory memory) {
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
       LogEntry.Content content = createContent();
-      shards[shardIndex] =
-          new ShardState(
-              shardIndex,
-              memory,
-              () -> {
-                throw new IllegalStateException("the warm-up has no archives");
-              },
-              random,
-              true);
+      shards[shardIndex] = new ShardState(shardIndex, memory, null, random, false);
       for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
         int viewId = getViewId(viewIndex);
         for (Kind kind : List.of(Kind.START_VIEW, Kind.COMPLETE_VIEW)) {

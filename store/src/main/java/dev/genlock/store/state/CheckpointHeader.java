@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything in a checkpoint or snapshot except its rows. Format version 1 has no {@code
  * erasedEpoch}, {@code timeMicros}, {@code versionId}, {@code stagedVersionId} or {@code columns},
- * and its chunks also hold rows of views, which are skipped.
+ * and its chunks also hold rows of views, which are skipped. Only format version 3 has {@code
+ * latestRowMicros} and {@link FileChunks}.
  *
  * @param term the term of the entry at {@code index}
  */
@@ -20,8 +21,9 @@ public record CheckpointHeader(
     List<Source> sources,
     List<View> views,
     long erasedEpoch,
-    long timeMicros) {
-  static final int FORMAT_VERSION = 2;
+    long timeMicros,
+    long latestRowMicros) {
+  static final int FORMAT_VERSION = 3;
 
   /** The metadata of a source table. A version id of 0 stands for the initial version, or none. */
   public record Source(
@@ -51,6 +53,10 @@ public record CheckpointHeader(
               .formatted(header.formatVersion, FORMAT_VERSION));
     }
     return header;
+  }
+
+  public boolean mayReferToFiles() {
+    return formatVersion >= 3;
   }
 
   public byte[] encode() {

@@ -51,6 +51,7 @@ final class RowLoader {
         continue;
       }
       boolean isStaged = TableIds.isStaged(tableId);
+      (isStaged ? table.stagedCopy : table.copy).invalidate();
       if (rows.getRowLength() > 0) {
         (isStaged ? table.newestStagedRow : table.newestRow).recordRow(rows);
       }

@@ -3,10 +3,12 @@ package dev.genlock.store.state;
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.store.archive.ArchiveFactory;
+import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.archive.RowArchive;
 import dev.genlock.store.events.EventTable;
 import dev.genlock.store.events.LargeKeyIndex;
+import dev.genlock.store.file.RowFile;
+import dev.genlock.store.file.RowFileSet;
 import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.Table;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +39,13 @@ import org.jspecify.annotations.Nullable;
  * are therefore unshared, and are overwritten in place. Otherwise they are copied.
  */
 public final class ShardState {
+  /** The replay of a switch takes about as long as that of this many bytes of rows. */
+  private static final long SWITCH_COST_BYTES = 64 << 10;
+
   private final int shardId;
   private final TableFactory memory;
   private final KeyPrefetcher prefetcher;
-  private final ArchiveFactory archiveFactory;
+  private final @Nullable ArchiveStore archiveStore;
   private final RandomGenerator random;
   private final TreeMap<Integer, ShardTable> sources = new TreeMap<>();
   private final TreeMap<Integer, ShardView> views = new TreeMap<>();
@@ -58,15 +64,19 @@ public final class ShardState {
   private long latestRowMicros;
   private long writtenRowCount;
   private long tableByteCount;
+  private long versionChangeBytes;
 
-  /** A cache passes false for {@code keepsArchives}. */
+  /**
+   * A cache passes false for {@code keepsArchives}. {@code archiveStore} is null if the state never
+   * gets a disk.
+   */
   public ShardState(
       int shardId,
       TableFactory memory,
-      ArchiveFactory archiveFactory,
+      @Nullable ArchiveStore archiveStore,
       RandomGenerator random,
       boolean keepsArchives) {
-    this.archiveFactory = archiveFactory;
+    this.archiveStore = archiveStore;
     this.shardId = shardId;
     this.memory = memory;
     prefetcher = memory.createPrefetcher();
@@ -179,6 +189,46 @@ public final class ShardState {
     return byteCount;
   }
 
+  /** Returns the part of {@link #getTableByteCount} that a checkpoint would have to write. */
+  public long getUnsavedByteCount() {
+    return tableByteCount
+        - sources.values().stream()
+            .flatMap(source -> Stream.of(source.copy.findFile(), source.stagedCopy.findFile()))
+            .mapToLong(file -> file == null ? 0 : file.getByteCount())
+            .sum();
+  }
+
+  /** Returns a total that grows by the replay cost of each switch, and by each dropped archive. */
+  public long getVersionChangeBytes() {
+    return versionChangeBytes;
+  }
+
+  public boolean hasArchivedFile(RowFile file) {
+    return archives.values().stream().anyMatch(archive -> archive.hasFile(file));
+  }
+
+  public RowFileSet getFiles() {
+    return Objects.requireNonNull(archiveStore).getFiles();
+  }
+
+  /** Returns the header of a copy that begins after the entry at {@code index}, of {@code term}. */
+  public CheckpointHeader createHeader(long index, long term) {
+    return new CheckpointHeader(
+        CheckpointHeader.FORMAT_VERSION,
+        index,
+        term,
+        sources.values().stream().map(ShardTable::toHeader).toList(),
+        views.values().stream()
+            .map(
+                view ->
+                    new CheckpointHeader.View(
+                        view.getId(), view.getSourceId(), view.backfillEpoch, view.completedEpoch))
+            .toList(),
+        erasedEpoch,
+        timeMicros,
+        latestRowMicros);
+  }
+
   public Collection<ShardTable> getSources() {
     return sources.values();
   }
@@ -237,6 +287,7 @@ public final class ShardState {
     clear();
     erasedEpoch = header.erasedEpoch();
     timeMicros = header.timeMicros();
+    recordRowTime(header.latestRowMicros());
     for (CheckpointHeader.Source saved : header.sources()) {
       getOrCreateSource(saved.id()).restore(saved);
     }
@@ -260,9 +311,10 @@ public final class ShardState {
     keepsArchives = true;
   }
 
-  /** Turns a voter's state into a cache's. */
+  /** Turns a voter's state into a cache's, which has no files. */
   public void dropArchives() {
     keepsArchives = false;
+    sources.values().forEach(ShardTable::invalidateCopies);
     List.copyOf(archives.keySet()).forEach(this::dropArchive);
   }
 
@@ -315,6 +367,25 @@ public final class ShardState {
     return table.stagedRows;
   }
 
+  /** Returns the copy of the served or staged rows that {@code tableId} names. */
+  TableCopy getCopy(int tableId) {
+    ShardTable source = getOrCreateSource(TableIds.getBaseId(tableId));
+    return TableIds.isStaged(tableId) ? source.stagedCopy : source.copy;
+  }
+
+  /** Adds {@code file} to an archive, or records that it has exactly the rows of a table. */
+  void attachFile(int tableId, RowFile file) {
+    if (!TableIds.isArchive(tableId)) {
+      getCopy(tableId).setFile(file);
+    } else if (keepsArchives) {
+      getOrCreateArchive(TableIds.getBaseId(tableId)).adoptFile(file);
+    }
+  }
+
+  void reclaimMemory() {
+    memory.reclaim();
+  }
+
   /** Adds or removes the archived row at the reader's position. */
   void applyToArchive(RowBlockReader row) {
     if (!keepsArchives) {
@@ -329,7 +400,8 @@ public final class ShardState {
   }
 
   private RowArchive getOrCreateArchive(int versionId) {
-    return archives.computeIfAbsent(versionId, _ -> archiveFactory.createArchive());
+    return archives.computeIfAbsent(
+        versionId, _ -> Objects.requireNonNull(archiveStore).createArchive());
   }
 
   private void setColumnState(TableCommand command, ColumnState newState) {
@@ -355,16 +427,26 @@ public final class ShardState {
     int replacedId = source.versionId;
     source.versionId = source.stagedVersionId;
     source.views.forEach(view -> completeView(view, view.completedEpoch));
-    if (keepsArchives) {
+    TableCopy replacedCopy = source.copy;
+    source.copy = source.stagedCopy;
+    source.stagedCopy = replacedCopy;
+    RowFile file = replacedCopy.findFile();
+    if (keepsArchives && file == null) {
       getOrCreateArchive(replacedId).adoptTable(replacedRows);
     } else {
+      if (file != null) {
+        attachFile(TableIds.toArchive(replacedId), file);
+      }
       replacedRows.drop();
     }
+    replacedCopy.invalidate();
+    versionChangeBytes += SWITCH_COST_BYTES;
     source.stagedVersionId = 0;
     source.newestRow = source.newestStagedRow;
   }
 
   private void dropStagedRows(ShardTable table) {
+    table.stagedCopy.invalidate();
     SourceTable rows = table.stagedRows;
     if (rows != null) {
       table.stagedRows = null;
@@ -376,6 +458,7 @@ public final class ShardState {
   private void dropArchive(int versionId) {
     RowArchive archive = archives.remove(versionId);
     if (archive != null) {
+      versionChangeBytes += archive.getByteCount();
       archive.drop();
     }
   }
@@ -416,6 +499,7 @@ public final class ShardState {
     ShardTable source = sources.remove(tableId);
     if (source != null) {
       tablesById.remove(tableId);
+      source.invalidateCopies();
       dropStagedRows(source);
       addByteCount(-source.rows.getByteCount());
       source.rows.drop();

@@ -24,6 +24,8 @@ public final class ShardTable {
   @Nullable SourceTable stagedRows;
   NewestRow newestRow = new NewestRow();
   NewestRow newestStagedRow = new NewestRow();
+  TableCopy copy = new TableCopy();
+  TableCopy stagedCopy = new TableCopy();
   int versionId;
   int stagedVersionId;
   private final int id;
@@ -82,6 +84,11 @@ public final class ShardTable {
   /** Returns the newest event time of a served row that was no delete or correction. */
   public long getNewestEventTimeMicros() {
     return newestRow.eventTimeMicros;
+  }
+
+  void invalidateCopies() {
+    copy.invalidate();
+    stagedCopy.invalidate();
   }
 
   CheckpointHeader.Source toHeader() {

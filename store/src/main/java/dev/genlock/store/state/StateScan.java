@@ -2,8 +2,6 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Copies a shard's tables in chunks while entries keep being applied. The copy is fuzzy: a row may
@@ -27,26 +25,10 @@ public final class StateScan {
    */
   public StateScan(ShardState state, long index, long term, boolean includesArchives) {
     this.includesArchives = includesArchives;
-    List<CheckpointHeader.Source> sources =
-        state.getSources().stream().map(ShardTable::toHeader).toList();
     for (VersionScan scan : VersionScan.listAll(state)) {
       sourceCopies.add(new SourceCopy(scan.getTableId(), scan));
     }
-    List<CheckpointHeader.View> views = new ArrayList<>();
-    for (ShardView view : state.getViews()) {
-      views.add(
-          new CheckpointHeader.View(
-              view.getId(), view.getSourceId(), view.backfillEpoch, view.completedEpoch));
-    }
-    header =
-        new CheckpointHeader(
-            CheckpointHeader.FORMAT_VERSION,
-            index,
-            term,
-            sources,
-            views,
-            state.getErasedEpoch(),
-            state.getTimeMicros());
+    header = state.createHeader(index, term);
   }
 
   public CheckpointHeader getHeader() {

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.disk.ArchiveDirectory;
 import dev.genlock.store.disk.DiskException;
+import dev.genlock.store.disk.RowFileDirectory;
+import dev.genlock.store.file.RowFile;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestLoop;
@@ -16,7 +17,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -36,13 +39,16 @@ class ArchiveStoreTest {
   private final TestLoop loop = new TestLoop();
   private final TableMemory memory = new TableMemory();
   private final List<DiskException> failures = new ArrayList<>();
-  private ArchiveDirectory files;
+  private RowFileDirectory files;
   private ArchiveStore store;
   private RowArchive archive;
 
   @BeforeEach
-  void open() {
-    files = new ArchiveDirectory(directory, loop, failures::add);
+  void open() throws IOException {
+    Files.createDirectory(directory.resolve("data"));
+    files =
+        new RowFileDirectory(
+            directory, RowFileDirectory.createTemporaryDirectory(directory), loop, failures::add);
     store = new ArchiveStore(loop, memory, files, BLOCK_BYTES);
     archive = store.createArchive();
   }
@@ -51,7 +57,8 @@ class ArchiveStoreTest {
   void close() {
     files.close();
     memory.close();
-    assertThat(directory).isEmptyDirectory();
+    assertThat(directory.resolve("archives")).isEmptyDirectory();
+    assertThat(failures).isEmpty();
   }
 
   @Test
@@ -88,7 +95,7 @@ class ArchiveStoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
-  void scanReturnsEveryRowOnceDuringDrainsAdditionsAndPurges(int seed) {
+  void scanReturnsEveryRowDuringDrainsAdditionsAndRewrites(int seed) {
     store.endRecovery();
     SplittableRandom random = new SplittableRandom(seed);
     List<String> expected = new ArrayList<>();
@@ -99,7 +106,7 @@ class ArchiveStoreTest {
       expected.add(prefix + "-large=" + "x".repeat(3 * BLOCK_BYTES));
       archive.addRow(parseRow(expected.getLast()));
     }
-    AtomicBoolean isPurging = new AtomicBoolean();
+
     List<String> scanned = new ArrayList<>();
     for (long cursor = 0, step = 0; cursor != RowTable.SCAN_END; step++) {
       long previousCursor = cursor;
@@ -108,15 +115,15 @@ class ArchiveStoreTest {
         archive.addRow(parseRow("added" + step + "=value"));
         archive.removeRows(parseRow("added" + random.nextLong(step + 1) + "=val"));
       }
-      if (isPurging.compareAndSet(false, true)) {
-        store.purge(() -> isPurging.set(false));
-      }
+      archive.trySave(archive.getRemovalCount(), TABLE_ID, new RowBlockWriter());
       if (random.nextBoolean()) {
         loop.runStep();
       }
     }
-    assertThat(scanned).doesNotHaveDuplicates();
-    assertThat(scanned.stream().filter(row -> !row.startsWith("added")).sorted())
+    // A rewrite makes a scan repeat a part of one block.
+    assertThat(scanned.size() - Set.copyOf(scanned).size())
+        .isLessThanOrEqualTo((int) archive.rewriteCount * BLOCK_BYTES / 10);
+    assertThat(scanned.stream().filter(row -> !row.startsWith("added")).distinct().sorted())
         .isEqualTo(expected.stream().sorted().toList());
   }
 
@@ -137,14 +144,18 @@ class ArchiveStoreTest {
     archive.removeRows(parseRow("erased=time2"));
     archive.removeRows(parseRow("kept=time2"));
     archive.removeRows(parseRow("key1=value"));
-    rows.forEach(row -> archive.addRow(parseRow(row)));
-    List<String> scanned = scanRows(100);
-    assertThat(scanned).hasSize(1000).containsAll(rows).contains("kept=time1 value");
+    archive.removeRows(parseRow("key2=value"));
+    archive.addRow(parseRow(rows.get(1)));
+    Set<String> scanned = Set.copyOf(scanRows(100));
+    assertThat(scanned)
+        .hasSize(500)
+        .contains(rows.get(1), "kept=time1 value")
+        .doesNotContain(rows.get(2));
 
     purge();
     assertThat(findFiles(directory, "secret")).isEmpty();
     assertThat(findFiles(directory, "erased")).isEmpty();
-    assertThat(scanRows(100)).isEqualTo(scanned);
+    assertThat(scanRows(100)).containsExactlyInAnyOrderElementsOf(scanned);
   }
 
   @ParameterizedTest
@@ -169,22 +180,22 @@ class ArchiveStoreTest {
   }
 
   @Test
-  void dropDeletesTheFileAndEndsScansAndPurges() {
+  void dropDeletesTheFileAndEndsScansAndRewrites() {
     store.endRecovery();
     createRows("key", 500).forEach(row -> archive.addRow(parseRow(row)));
     archive.adoptTable(createTable(createRows("key", 500)));
     archive.removeRows(parseRow("key1=value"));
     long cursor = scanPage(0, 100, new ArrayList<>());
-    AtomicBoolean isPurged = new AtomicBoolean();
-    store.purge(() -> isPurged.set(true));
+    archive.trySave(1, TABLE_ID, new RowBlockWriter());
+    loop.runUntil(() -> findFiles(directory, "key").size() > 1);
 
     archive.drop();
-    loop.runUntil(isPurged::get);
+    files.awaitWrites();
     memory.reclaim();
 
     assertThat(scanPage(cursor, 100, new ArrayList<>())).isEqualTo(RowTable.SCAN_END);
     assertThat(directory.resolve("archives")).isEmptyDirectory();
-    assertThat(files.getUsedBytes()).isZero();
+    assertThat(files.measureFiles()).isZero();
     assertThat(memory.getUsedBytes()).isZero();
     assertThat(failures).isEmpty();
   }
@@ -195,38 +206,87 @@ class ArchiveStoreTest {
       store.createArchive().addRow(parseRow("key=" + "x".repeat(BLOCK_BYTES / 2)));
     }
     files.awaitWrites();
-    assertThat(files.getUsedBytes()).isGreaterThan((100 - 32) * BLOCK_BYTES);
+    assertThat(files.measureFiles()).isGreaterThan((100 - 32) * BLOCK_BYTES);
   }
 
   @Test
-  void damagedFileIsADiskFailureAndReturnsNoRow() throws IOException {
-    createRows("key", 100).forEach(row -> archive.addRow(parseRow(row)));
-    files.awaitWrites();
+  void replaysOfAddedRowsDoNotGrowTheArchive() {
+    store.endRecovery();
+    List<String> rows = createRows("key", 500);
+    archive.adoptTable(createTable(rows));
+    long byteCount = archive.getByteCount();
+    for (int replay = 0; replay < 20; replay++) {
+      rows.forEach(row -> archive.addRow(parseRow(row)));
+      loop.runUntil(() -> archive.getByteCount() < 3 * byteCount);
+    }
+
+    assertThat(Set.copyOf(scanRows(1000))).isEqualTo(Set.copyOf(rows));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "truncated", "missing"})
+  void scanWaitsAtADamagedFileAndContinuesAfterTheRepair(String damage) throws IOException {
+    store.endRecovery();
+    List<String> rows = createRows("key", 100);
+    archive.adoptTable(createTable(rows));
+    purge();
     Path file = findFiles(directory, "key").getFirst();
     byte[] bytes = Files.readAllBytes(file);
-    bytes[20] ^= 1;
-    Files.write(file, bytes);
-
+    bytes[bytes.length - 1] ^= 1;
+    switch (damage) {
+      case "flipped" -> Files.write(file, bytes);
+      case "truncated" -> Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+      default -> Files.delete(file);
+    }
     List<String> scanned = new ArrayList<>();
-    loop.runUntil(() -> scanPage(0, 100, scanned) != 0 || !failures.isEmpty());
+    long[] cursor = {0};
+    loop.runUntil(() -> (cursor[0] = scanPage(cursor[0], 100, scanned)) < 0 || archive.isDamaged());
+    assertThat(cursor[0]).isNotEqualTo(RowTable.SCAN_END);
 
-    assertThat(scanned).isEmpty();
-    assertThat(failures.getFirst()).hasMessageContainingAll(file.toString(), "checksum");
-    assertThat(failures.getFirst().isCorruption()).isFalse();
+    ArchiveRepair repair = archive.beginRepair();
+    rows.forEach(row -> repair.addRows(parseRow(row).getBuffer()));
+    repair.addRows(parseRow("erased=secret").getBuffer());
+    archive.removeRows(parseRow("erased=secret"));
+    archive.addRow(parseRow("added=value"));
+    repair.replaceFiles();
+    repair.close();
+    loop.runUntil(() -> (cursor[0] = scanPage(cursor[0], 100, scanned)) == RowTable.SCAN_END);
+
+    assertThat(Set.copyOf(scanned)).hasSize(101).containsAll(rows).contains("added=value");
+    purge();
+    assertThat(findFiles(directory, "secret")).isEmpty();
+    assertThat(scanRows(100)).hasSize(101);
   }
 
   @Test
   void deletesTheFilesOfACrashedProcess() throws IOException {
     Files.writeString(directory.resolve("archives/7.rows"), "secret");
-    try (var _ = new ArchiveDirectory(directory, loop, failures::add)) {
-      assertThat(findFiles(directory, "secret")).isEmpty();
-    }
+    Files.writeString(directory.resolve("data/8.rows"), "secret");
+    RowFile kept = store.getFiles().createFile();
+    kept.appendBlock(parseRow("kept=value").getBuffer(), 1);
+    commitFiles(List.of(kept));
+
+    RowFileDirectory.createTemporaryDirectory(directory);
+    files.deleteOtherFiles(store.getFiles().getFileIds());
+
+    assertThat(findFiles(directory, "secret")).isEmpty();
+    assertThat(findFiles(directory, "kept")).hasSize(1);
   }
 
+  /** Saves the archive as a checkpoint does. */
   private void purge() {
-    AtomicBoolean isPurged = new AtomicBoolean();
-    store.purge(() -> isPurged.set(true));
-    loop.runUntil(isPurged::get);
+    loop.runUntil(() -> trySave() != null);
+    commitFiles(trySave());
+  }
+
+  private List<RowFile> trySave() {
+    return archive.trySave(archive.getRemovalCount(), TABLE_ID, new RowBlockWriter());
+  }
+
+  private void commitFiles(List<RowFile> committedFiles) {
+    AtomicBoolean isDurable = new AtomicBoolean();
+    store.getFiles().commitFiles(committedFiles, () -> isDurable.set(true));
+    loop.runUntil(isDurable::get);
   }
 
   private List<String> scanRows(int maxBytes) {

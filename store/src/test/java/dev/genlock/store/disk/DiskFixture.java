@@ -62,7 +62,7 @@ final class DiskFixture extends TestLoop implements ShardDisk.RecoveryVisitor, A
     for (String chunk : chunks) {
       writer.write(encodeText(chunk), () -> {});
     }
-    awaitCallback(writer::finish);
+    awaitCallback(onDurable -> writer.finish(0, onDurable));
   }
 
   List<String> readEntries(int shardId, long firstIndex, long lastIndex, int maxBytes) {

@@ -35,7 +35,7 @@ class DiskPurgeTest {
       writeSecrets(fixture);
       fixture.appendEntry(2, 1, SECRET);
       fixture.disk.beginCheckpoint(2, 1, encodeText(SECRET));
-      fixture.disk.deleteShard(2);
+      fixture.disk.deleteShard(2, () -> {});
       fixture.appendEntry(3, 1, SECRET);
       fixture.appendEntry(3, 1, "replacement");
       assertThat(findFiles(directory, SECRET).toString())
@@ -65,7 +65,7 @@ class DiskPurgeTest {
       ShardDisk.CheckpointWriter writer = fixture.disk.beginCheckpoint(1, 1, encodeText(SECRET));
       fixture.appendEntry(1, 2, "remove " + SECRET);
       fixture.disk.purge(() -> isPurged.set(true));
-      fixture.awaitCallback(writer::finish);
+      fixture.awaitCallback(onDurable -> writer.finish(0, onDurable));
 
       assertThat(fixture.disk.listShardsToCheckpoint()).containsExactly(1);
       fixture.writeCheckpoint(1, 2, "header");
@@ -90,7 +90,7 @@ class DiskPurgeTest {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       writeSecrets(fixture);
       fixture.disk.purge(() -> {});
-      fixture.disk.beginCheckpoint(1, LAST_INDEX, encodeText("header")).finish(() -> {});
+      fixture.disk.beginCheckpoint(1, LAST_INDEX, encodeText("header")).finish(0, () -> {});
       for (int step = 0; step < stepCount; step++) {
         fixture.runStep();
       }

@@ -98,8 +98,11 @@ class DiskStorageTest {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       List<String> events = new ArrayList<>();
       fixture.appendEntry(1, 1, "old");
-      fixture.disk.deleteShard(1);
-      fixture.disk.beginCheckpoint(1, 50, encodeText("h")).finish(() -> events.add("checkpoint"));
+      fixture.disk.deleteShard(1, () -> {});
+      fixture
+          .disk
+          .beginCheckpoint(1, 50, encodeText("h"))
+          .finish(0, () -> events.add("checkpoint"));
       fixture.disk.append(1, 51, encodeText("x"), () -> events.add("entry"));
       fixture.runUntil(() -> events.size() == 2);
       assertThat(events).containsExactly("checkpoint", "entry");
@@ -111,8 +114,8 @@ class DiskStorageTest {
   void deletionDiscardsAFinishingCheckpoint() {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       fixture.appendEntry(1, 1, "old");
-      fixture.disk.beginCheckpoint(1, 1, encodeText("h")).finish(() -> fail("was discarded"));
-      fixture.disk.deleteShard(1);
+      fixture.disk.beginCheckpoint(1, 1, encodeText("h")).finish(0, () -> fail("was discarded"));
+      fixture.disk.deleteShard(1, () -> {});
       fixture.appendEntry(1, 1, "new");
       fixture.writeCheckpoint(2, 0, "other");
     }
@@ -196,7 +199,7 @@ class DiskStorageTest {
           long lastIndex = lastIndexes[shardId];
           int choice = random.nextInt(25);
           if (choice == 0) {
-            fixture.disk.deleteShard(shardId);
+            fixture.disk.deleteShard(shardId, () -> {});
             expected.remove(shardId);
             checkpointIndexes[shardId] = 0;
             lastIndexes[shardId] = 0;

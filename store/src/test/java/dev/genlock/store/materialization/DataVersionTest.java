@@ -8,18 +8,15 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DataVersion.State;
 import dev.genlock.core.row.KeyHash;
-import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import dev.genlock.store.state.PendingKeys;
-import dev.genlock.store.state.StateScan;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataVersionTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -201,24 +198,5 @@ class DataVersionTest {
   private void assertValues(Double... expected) {
     assertThat(IntStream.rangeClosed(1, expected.length).mapToObj(shard::read))
         .containsExactly(expected);
-  }
-
-  @Test
-  @ExpectedToFail("replays-grow-archives")
-  void replayOfAnArchivedRowDoesNotGrowTheArchive() {
-    shard.replace(900);
-    byte[] hiddenRow = shard.encodeRows(ShardFixture.SOURCE_ID, new Row(1, 800, 1.0));
-    for (int count = 0; count < 3; count++) {
-      shard.submit(Write.Kind.PUSH, 0, hiddenRow);
-      shard.runUntilIdle();
-    }
-
-    int storedRowCount = 0;
-    for (StateScan scan = new StateScan(shard.state, 0, 0, true); !scan.isFinished(); ) {
-      for (RowBlockReader row = new RowBlockReader(scan.readChunk(1 << 20)); row.next(); ) {
-        storedRowCount++;
-      }
-    }
-    assertThat(storedRowCount).isOne();
   }
 }

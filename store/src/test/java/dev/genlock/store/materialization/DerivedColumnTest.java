@@ -193,13 +193,9 @@ class DerivedColumnTest {
     assertThat(shard.readFeature(shard.cache, 3, 7)).isEqualTo(210.0);
   }
 
-  /**
-   * A later-dated row that loses to a correction changes the trailer of the stored record, and
-   * nothing else.
-   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void recordWhoseTrailerChangesDuringTheBackfillGetsItsColumn(boolean sharesEntry) {
+  void correctionThatIsReplacedDuringTheBackfillDoesNotPassOnItsColumn(boolean sharesEntry) {
     shard.overwrite(new Row(7, 20, 70.0));
     shard.addView(3, SOURCE_ID, createStoredFeatures(3));
     shard.runStep();
@@ -222,7 +218,7 @@ class DerivedColumnTest {
     backfillJob.run();
     shard.runUntilIdle();
 
-    assertThat(shard.readFeature(shard.cache, 3, 7)).isEqualTo(210.0);
+    assertThat(shard.readFeature(shard.cache, 3, 7)).isEqualTo(3.0);
   }
 
   private void assertValues(int viewId, double factor) {

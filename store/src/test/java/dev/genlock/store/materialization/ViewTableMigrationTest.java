@@ -89,6 +89,7 @@ class ViewTableMigrationTest {
                 new CheckpointHeader.View(ShardFixture.VIEW_ID, SOURCE_ID, 2, 2),
                 new CheckpointHeader.View(STORED_VIEW_ID, SOURCE_ID, 3, 3)),
             0,
+            0,
             0));
     state.loadChunk(sourceRows);
     RowBlockWriter viewRows = new RowBlockWriter();

@@ -11,8 +11,8 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.archive.ArchiveStore;
-import dev.genlock.store.disk.ArchiveDirectory;
 import dev.genlock.store.disk.DiskStorage;
+import dev.genlock.store.disk.RowFileDirectory;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.state.BatchLimits;
@@ -36,14 +36,19 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
 
   final ReplicaSet replicas;
   final DiskStorage disk;
-  final ArchiveDirectory archiveFiles;
+  final RowFileDirectory archiveFiles;
   final ReplicationMetrics metrics = new ReplicationMetrics(new SimpleMeterRegistry());
 
   private final TableMemory memory = new TableMemory();
 
   DiskNodeFixture(Path directory) {
     disk = DiskStorage.open(directory, this, error -> fail(error));
-    archiveFiles = new ArchiveDirectory(directory, this, error -> fail(error));
+    archiveFiles =
+        new RowFileDirectory(
+            directory,
+            RowFileDirectory.createTemporaryDirectory(directory),
+            this,
+            error -> fail(error));
     ArchiveStore archives = new ArchiveStore(this, memory, archiveFiles, LIMITS.chunkBytes());
     Network network = createProxy(Network.class, (_, _) -> null);
     RegistrySession session = ReplicaFixture.createUnstartedSession(this, NODE_ID);
@@ -68,6 +73,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
                 VisibilitySettings.DEFAULT,
                 metrics));
     replicas.recover();
+    archiveFiles.deleteOtherFiles(archives.getFiles().getFileIds());
     archives.endRecovery();
     tick();
   }

@@ -152,7 +152,7 @@ class PurgerTest {
     writeRows(1, 40_000);
     eraseAllShards();
     waitUntilPurged(EPOCH);
-    long usedBytes = node.disk.getUsedBytes();
+    long usedBytes = measureDisk();
 
     node.commitEntry(1, new RowBlockWriter(), new TableCommand(Kind.DROP_ARCHIVE, ARCHIVE_ID, 0));
     if (restartsAfterTheDrop) {
@@ -160,11 +160,15 @@ class PurgerTest {
       node.applyImage(0, 1, 2);
       node.commitEntry(1, new RowBlockWriter());
     }
-    node.runUntil(() -> node.disk.getUsedBytes() < usedBytes * 6 / 10);
+    node.runUntil(() -> measureDisk() < usedBytes * 6 / 10);
 
     double checkpointCount = node.metrics.checkpoints.count();
     node.runTicks(200);
     assertThat(node.metrics.checkpoints.count()).isLessThanOrEqualTo(checkpointCount + 1);
+  }
+
+  private long measureDisk() {
+    return node.disk.getUsedBytes() + node.archiveFiles.measureFiles();
   }
 
   private void restart() {

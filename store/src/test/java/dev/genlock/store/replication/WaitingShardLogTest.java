@@ -33,7 +33,7 @@ class WaitingShardLogTest {
         AtomicBoolean isDurable = new AtomicBoolean();
         node.disk.append(3, 1, bytes, () -> isDurable.set(true));
         node.runUntil(isDurable::get);
-        node.disk.deleteShard(3);
+        node.disk.deleteShard(3, () -> {});
         node.runTicks(1);
       }
 

@@ -119,15 +119,7 @@ class FeatureSelectionTest {
   }
 
   private ServingView createView() {
-    ShardState shard =
-        new ShardState(
-            0,
-            memory,
-            () -> {
-              throw new IllegalStateException("the test has no archives");
-            },
-            new SplittableRandom(1),
-            true);
+    ShardState shard = new ShardState(0, memory, null, new SplittableRandom(1), false);
     table.publishTo(shard.getCompleteViews(), VIEW_ID, 1, 1);
     ServingRoute route =
         new ServingRoute(

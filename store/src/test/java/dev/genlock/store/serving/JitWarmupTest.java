@@ -3,8 +3,8 @@ package dev.genlock.store.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
-import dev.genlock.store.archive.MemoryArchiveFiles;
 import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.file.MemoryRowFileIo;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.state.BatchLimits;
@@ -58,7 +58,7 @@ class JitWarmupTest {
                         network,
                         disk,
                         memory,
-                        new MemoryArchiveFiles(loop),
+                        new MemoryRowFileIo(loop),
                         (_, _) -> {},
                         (_, _) -> {},
                         meters,

@@ -2,7 +2,7 @@ package dev.genlock.store.testing;
 
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveStore;
-import dev.genlock.store.archive.MemoryArchiveFiles;
+import dev.genlock.store.file.MemoryRowFileIo;
 import dev.genlock.store.table.TableMemory;
 import java.util.concurrent.Executor;
 
@@ -25,6 +25,6 @@ public final class TestArchives {
             executor.execute(task);
           }
         };
-    return new ArchiveStore(loop, memory, new MemoryArchiveFiles(loop), BLOCK_BYTES);
+    return new ArchiveStore(loop, memory, new MemoryRowFileIo(loop), BLOCK_BYTES);
   }
 }

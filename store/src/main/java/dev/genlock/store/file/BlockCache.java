@@ -1,12 +1,14 @@
-package dev.genlock.store.archive;
+package dev.genlock.store.file;
 
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.archive.ArchiveFiles.Block;
+import dev.genlock.store.file.RowFileIo.Block;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ final class BlockCache {
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final EventLoop loop;
-  private final ArchiveFiles files;
+  private final BiConsumer<Block, Consumer<byte @Nullable []>> reader;
   private final Map<Block, Entry> entries = new HashMap<>();
 
   /** The entries whose reads have not started. */
@@ -38,9 +40,9 @@ final class BlockCache {
     boolean isRecentlyUsed;
   }
 
-  BlockCache(EventLoop loop, ArchiveFiles files) {
+  BlockCache(EventLoop loop, BiConsumer<Block, Consumer<byte @Nullable []>> reader) {
     this.loop = loop;
-    this.files = files;
+    this.reader = reader;
   }
 
   /** Returns the rows of the block at {@code index}, or null until they have been read. */
@@ -77,7 +79,7 @@ final class BlockCache {
     while (!waitingEntries.isEmpty() && byteCount < MAX_BYTES) {
       Map.Entry<Block, Entry> first = waitingEntries.pollFirstEntry();
       byteCount += first.getKey().length();
-      files.readBlock(first.getKey(), rows -> first.getValue().rows = rows);
+      reader.accept(first.getKey(), rows -> first.getValue().rows = rows);
     }
   }
 

@@ -1,8 +1,8 @@
-package dev.genlock.store.archive;
+package dev.genlock.store.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.store.archive.ArchiveFiles.Block;
+import dev.genlock.store.file.RowFileIo.Block;
 import dev.genlock.store.testing.TestLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +19,8 @@ class BlockCacheTest {
           task.run();
         }
       };
-  private final MemoryArchiveFiles files = new MemoryArchiveFiles(loop);
-  private final BlockCache cache = new BlockCache(loop, files);
+  private final MemoryRowFileIo files = new MemoryRowFileIo(loop);
+  private final BlockCache cache = new BlockCache(loop, files::readBlock);
 
   /** The only block of each archive. */
   private final List<Block> blocks = new ArrayList<>();
@@ -30,7 +30,7 @@ class BlockCacheTest {
     byte[] rows = new byte[BLOCK_BYTES];
     for (int fileId = 1; fileId <= 60; fileId++) {
       blocks.add(new Block(fileId, 0, 0, BLOCK_BYTES));
-      files.writeBlock(blocks.getLast(), rows);
+      files.appendBlock(blocks.getLast(), rows);
     }
   }
 

@@ -1,31 +1,35 @@
 package dev.genlock.store.salvage;
 
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.archive.ArchiveFactory;
-import dev.genlock.store.archive.ArchiveFiles;
 import dev.genlock.store.archive.ArchiveStore;
-import dev.genlock.store.disk.ArchiveDirectory;
+import dev.genlock.store.disk.RowFileDirectory;
+import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.table.TableFactory;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link ArchiveDirectory} for a process without an event loop. Each operation blocks, and then
+ * A {@link RowFileDirectory} for a process without an event loop. Each operation blocks, and then
  * runs its callback or throws its failure, so a scan never waits.
  */
-final class OfflineArchiveFiles implements ArchiveFiles, AutoCloseable {
+final class OfflineRowFileIo implements RowFileIo, AutoCloseable {
   private static final int BLOCK_BYTES = 256 << 10;
 
   private final CallbackQueue callbacks = new CallbackQueue();
-  private final ArchiveDirectory directory;
+  private final RowFileDirectory directory;
 
-  OfflineArchiveFiles(Path scratchDirectory) {
+  /** Reads the files of {@code nodeDirectory}, and writes new ones to {@code scratchDirectory}. */
+  OfflineRowFileIo(Path nodeDirectory, Path scratchDirectory) {
     directory =
-        new ArchiveDirectory(
+        new RowFileDirectory(
+            nodeDirectory,
             scratchDirectory,
             callbacks,
             failure -> {
@@ -33,20 +37,24 @@ final class OfflineArchiveFiles implements ArchiveFiles, AutoCloseable {
             });
   }
 
-  ArchiveFactory createFactory(TableFactory memory) {
+  ArchiveStore createArchiveStore(TableFactory memory) {
     return new ArchiveStore(callbacks, memory, this, BLOCK_BYTES);
   }
 
   @Override
-  public void writeBlock(Block block, byte[] rows) {
-    directory.writeBlock(block, rows);
+  public void appendBlock(Block block, byte[] rows) {
+    directory.appendBlock(block, rows);
     awaitWrites();
   }
 
   @Override
-  public void readBlock(Block block, Consumer<byte[]> onRead) {
-    directory.readBlock(block, onRead);
-    awaitWrites();
+  public void readBlock(Block block, Consumer<byte @Nullable []> onRead) {
+    readBlocks(List.of(block), onRead::accept);
+  }
+
+  @Override
+  public void readBlocks(List<Block> blocks, Consumer<byte[]> consumer) {
+    directory.readBlocks(blocks, consumer);
   }
 
   @Override
@@ -56,9 +64,13 @@ final class OfflineArchiveFiles implements ArchiveFiles, AutoCloseable {
   }
 
   @Override
-  public void sync(Runnable onDurable) {
-    directory.sync(onDurable);
-    awaitWrites();
+  public void commitFiles(List<Long> fileIds, Runnable onDurable) {
+    throw new UnsupportedOperationException("a stopped node gets no new files");
+  }
+
+  @Override
+  public void deleteOtherFiles(Collection<Long> keptFileIds) {
+    throw new UnsupportedOperationException("a stopped node keeps its files");
   }
 
   @Override

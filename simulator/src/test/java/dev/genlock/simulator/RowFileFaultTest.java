@@ -1,0 +1,193 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.ReplaceLoad;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.simulator.machine.SimulatedDisk;
+import dev.genlock.simulator.machine.WriteFault;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every data version survives faults of the files that hold it. */
+class RowFileFaultTest extends SourceClusterFixture {
+  private static final int ROW_COUNT = 1000;
+  private static final long DOWN_NANOS = 300_000_000;
+
+  /** These cover a load, its switch and the checkpoints that follow, or else a join. */
+  private static final int[] FAULT_DELAY_MILLIS = {20, 80, 250, 900};
+
+  enum Fault {
+    POWER_LOSS,
+    FULL_DISK,
+    FAILED_SYNC,
+    DAMAGE_WHILE_RUNNING,
+    DAMAGE_WHILE_STOPPED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void faultDuringLoadsJoinsAndRollbacksLosesNoVersion(Fault fault) {
+    startCluster(3);
+    int[] versions = new int[FAULT_DELAY_MILLIS.length];
+    for (int index = 0; index < versions.length; index++) {
+      scheduleFault(fault, getStore(1 + index % 3), FAULT_DELAY_MILLIS[index]);
+      versions[index] = replaceAllRows(index);
+      waitUntilHealthy();
+
+      getStore(3).crash(true, DOWN_NANOS);
+      getStore(3).replaceDisk(true);
+      runUntil(() -> !getStore(3).getDisk().listContents().isEmpty());
+      scheduleFault(fault, getStore(3), FAULT_DELAY_MILLIS[index] / 10);
+      waitUntilHealthy();
+      assertRows(index);
+    }
+    for (int index = versions.length - 2; index >= 0; index--) {
+      scheduleFault(fault, getStore(1 + index % 3), FAULT_DELAY_MILLIS[index]);
+      rollBack(versions[index]);
+      waitUntilHealthy();
+      assertRows(index);
+    }
+  }
+
+  @Test
+  void scrubRepairsEveryFileBeforeThePeersLoseTheirs() {
+    startCluster(3);
+    int firstVersion = replaceAllRows(0);
+    replaceAllRows(1);
+    waitUntilHealthy();
+    for (int number = 1; number <= 3; number++) {
+      SimulatedDisk disk = getStore(number).getDisk();
+      List<Long> damagedIds = disk.listRowFiles();
+      assertThat(damagedIds).isNotEmpty();
+      damagedIds.forEach(disk::damageRowFile);
+      runUntil(() -> disk.listRowFiles().stream().noneMatch(damagedIds::contains));
+      runForMillis(5000);
+      assertThat(getStore(number).getCount("genlock.store.archives.repaired")).isPositive();
+    }
+    cluster.storeServers.forEach(store -> store.crash(true, DOWN_NANOS));
+    waitUntilHealthy();
+
+    assertRows(1);
+    rollBack(firstVersion);
+    assertRows(0);
+    assertThat(getStore(1).getCount("genlock.store.snapshots.installed")).isZero();
+  }
+
+  @Test
+  void checkpointsKeepTheFilesOfUnchangedTablesAndOfArchives() {
+    startCluster(3);
+    replaceAllRows(0);
+    waitUntilHealthy();
+    List<Long> fileIds = getStore(1).getDisk().listRowFiles();
+    double checkpointCount = getStore(1).getCount("genlock.store.checkpoints");
+
+    replaceAllRows(1);
+    getStore(1).crash(true, DOWN_NANOS);
+    waitUntilHealthy();
+
+    assertThat(getStore(1).getCount("genlock.store.checkpoints")).isGreaterThan(checkpointCount);
+    assertThat(getStore(1).getDisk().listRowFiles())
+        .containsAll(fileIds)
+        .hasSizeGreaterThan(fileIds.size());
+  }
+
+  private void scheduleFault(Fault fault, SimulatedStoreServer store, int delayMillis) {
+    scheduler.schedule(delayMillis * 1_000_000L, () -> injectFault(fault, store));
+  }
+
+  private void injectFault(Fault fault, SimulatedStoreServer store) {
+    switch (fault) {
+      case POWER_LOSS -> cluster.storeServers.forEach(each -> each.crash(true, DOWN_NANOS));
+      case FULL_DISK, FAILED_SYNC ->
+          store.setWriteFault(
+              new WriteFault(
+                  EnumSet.of(WriteFault.Kind.CHECKPOINT_CHUNK, WriteFault.Kind.CHECKPOINT_END),
+                  fault == Fault.FULL_DISK,
+                  () -> store.crash(false, DOWN_NANOS)));
+      case DAMAGE_WHILE_RUNNING, DAMAGE_WHILE_STOPPED -> {
+        if (fault == Fault.DAMAGE_WHILE_STOPPED) {
+          store.crash(false, DOWN_NANOS);
+        }
+        store.getDisk().listRowFiles().forEach(store.getDisk()::damageRowFile);
+      }
+    }
+  }
+
+  /** Returns the number of the new version, whose rows have the text of {@code index}. */
+  private int replaceAllRows(int index) {
+    return repeatUntilServed(
+        () -> {
+          Instant asOf = getNow();
+          List<Map<String, Object>> rows =
+              IntStream.range(0, ROW_COUNT)
+                  .mapToObj(
+                      key ->
+                          Map.<String, Object>of(
+                              "id", key, "time", asOf, "text", formatText(index, key)))
+                  .toList();
+          return client
+              .getDataVersionClient()
+              .beginReplaceAsync(
+                  writer,
+                  new AdminRequest.BeginReplace(
+                      "orders", 1, asOf, asOf, ROW_COUNT, 0, null, List.of()),
+                  AdminOptions.DEFAULT)
+              .thenCompose(load -> load.writeAsync(rows).thenApply(_ -> load))
+              .thenCompose(ReplaceLoad::sealAsync);
+        });
+  }
+
+  private void rollBack(int version) {
+    int changeId = callAdmin(new AdminRequest.RollBackSource("orders", 1, version)).changeId();
+    repeatUntilServed(
+        () -> client.callAdminAsync(new AdminRequest.GetDataChange("orders", 1, changeId)));
+  }
+
+  private int repeatUntilServed(Supplier<CompletableFuture<DataChangeReply>> call) {
+    for (int attempt = 0; ; attempt++) {
+      assertThat(attempt).isLessThan(300);
+      DataChangeReply reply = awaitResult(call.get().exceptionally(_ -> null));
+      if (reply != null && reply.state() == DataChangeReply.State.SERVED) {
+        return reply.generations().getFirst().version();
+      }
+      runForMillis(100);
+    }
+  }
+
+  /** Also leaves time for a scrub and its repairs. */
+  private void waitUntilHealthy() {
+    runForMillis(4000);
+    runUntil(
+        () ->
+            cluster.getImage().rosters().values().stream()
+                .allMatch(roster -> roster.durable().size() == 3));
+  }
+
+  private void assertRows(int index) {
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    FeatureBatch batch =
+        awaitResult(
+            reader.getVectorsAsync(
+                IntStream.range(0, ROW_COUNT).mapToObj(key -> Map.of("id", key)).toList()));
+    for (int key = 0; key < ROW_COUNT; key++) {
+      assertThat(batch.getVector(key).getString(0)).isEqualTo(formatText(index, key));
+    }
+  }
+
+  private static String formatText(int index, int key) {
+    return "key " + key + " of load " + index + " ".repeat(100);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.genlock.store.file;
+
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.store.file.RowFileIo.Block;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of row blocks on disk. Its creator appends the blocks before anyone else gets it. The
+ * file has no index: its holders keep the block lengths, and a checkpoint saves them.
+ *
+ * <p>Each holder has a reference, and the file is deleted with the last one. Only the loop of its
+ * {@link RowFileSet} calls it.
+ */
+public final class RowFile {
+  final long id;
+  final List<Block> blocks = new ArrayList<>();
+  boolean isCommitted;
+
+  private final RowFileSet set;
+  private long length;
+  private long rowCount;
+  private int referenceCount = 1;
+  private boolean isDamaged;
+
+  RowFile(RowFileSet set, long id) {
+    this.set = set;
+    this.id = id;
+  }
+
+  /** Adds a row block, which may be empty and which nobody modifies afterwards. */
+  public void appendBlock(byte[] rows, int blockRowCount) {
+    if (isCommitted || isDeleted()) {
+      throw new IllegalStateException("row file " + id + " is committed or deleted");
+    }
+    rowCount += blockRowCount;
+    set.io.appendBlock(addBlock(rows.length), rows);
+  }
+
+  public int getBlockCount() {
+    return blocks.size();
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the total length of the keys and rows. */
+  public long getByteCount() {
+    return length - rowCount * RowBlockWriter.ENTRY_HEADER_SIZE;
+  }
+
+  /** Returns whether a read has found a block damaged or missing. */
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** Returns a block's rows, or null until they have been read. It reads the next blocks ahead. */
+  public byte @Nullable [] findBlock(int index) {
+    return set.cache.findRows(blocks, index);
+  }
+
+  /** Frees the memory of a block that {@link #findBlock} has returned. */
+  public void evictBlock(int index) {
+    set.cache.removeBlock(blocks.get(index));
+  }
+
+  /** Passes a new array with a block's rows to {@code onRead}, or null if it is damaged. */
+  public void readBlock(int index, Consumer<byte @Nullable []> onRead) {
+    set.readBlock(blocks.get(index), onRead);
+  }
+
+  /** See {@link RowFileIo#readBlocks}. */
+  public void readAllBlocks(Consumer<byte[]> consumer) {
+    set.io.readBlocks(blocks, consumer);
+  }
+
+  /** Adds a reference, and returns this file. */
+  public RowFile retain() {
+    if (isDeleted()) {
+      throw new IllegalStateException("row file " + id + " is deleted");
+    }
+    referenceCount++;
+    return this;
+  }
+
+  public void release() {
+    if (--referenceCount == 0) {
+      set.deleteFile(this);
+    }
+  }
+
+  /** Returns the bytes from which {@link RowFileSet#openFile} restores this file. */
+  public byte[] encodeDescriptor() {
+    ByteBuffer output = ByteBuffer.allocate(2 * Long.BYTES + blocks.size() * Integer.BYTES);
+    output.putLong(id).putLong(rowCount);
+    blocks.forEach(block -> output.putInt(block.length()));
+    return output.array();
+  }
+
+  static RowFile decodeDescriptor(RowFileSet set, ByteBuffer descriptor) {
+    RowFile file = new RowFile(set, descriptor.getLong());
+    file.rowCount = descriptor.getLong();
+    while (descriptor.hasRemaining()) {
+      file.addBlock(descriptor.getInt());
+    }
+    file.isCommitted = true;
+    return file;
+  }
+
+  boolean isDeleted() {
+    return referenceCount <= 0;
+  }
+
+  void markDamaged() {
+    isDamaged = true;
+  }
+
+  private Block addBlock(int blockLength) {
+    blocks.add(new Block(id, blocks.size(), length, blockLength));
+    length += blockLength;
+    return blocks.getLast();
+  }
+}

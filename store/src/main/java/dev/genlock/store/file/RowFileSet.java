@@ -1,0 +1,126 @@
+package dev.genlock.store.file;
+
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.file.RowFileIo.Block;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the {@link RowFile}s of one loop, and scrubs them: it reads each, to find damage early. */
+public final class RowFileSet {
+  /** The limit on the write queue, in blocks. */
+  public static final int MAX_QUEUED_BLOCK_COUNT = 32;
+
+  final RowFileIo io;
+  final BlockCache cache;
+
+  private final EventLoop loop;
+  private final int blockBytes;
+  private final Map<Long, RowFile> filesById = new LinkedHashMap<>();
+
+  /** {@code blockBytes} is the size of a file access, and of one step on the loop. */
+  public RowFileSet(EventLoop loop, RowFileIo io, int blockBytes) {
+    this.loop = loop;
+    this.io = io;
+    this.blockBytes = blockBytes;
+    cache = new BlockCache(loop, this::readBlock);
+  }
+
+  public int getBlockBytes() {
+    return blockBytes;
+  }
+
+  /**
+   * Returns an empty file with one reference. Its id is random, so no other loop or disk has it.
+   */
+  public RowFile createFile() {
+    return addFile(new RowFile(this, loop.getRandom().nextLong()));
+  }
+
+  /**
+   * Returns the committed file that a checkpoint describes, with one reference. It reads nothing.
+   */
+  public RowFile openFile(ByteBuffer descriptor) {
+    return addFile(RowFile.decodeDescriptor(this, descriptor));
+  }
+
+  public Collection<Long> getFileIds() {
+    return filesById.keySet();
+  }
+
+  /** Returns whether the write queue has room. */
+  public boolean canWrite() {
+    return io.getQueuedBytes() < (long) MAX_QUEUED_BLOCK_COUNT * blockBytes;
+  }
+
+  /** Blocks if the write queue is full. */
+  public void awaitQueueSpace() {
+    if (!canWrite()) {
+      io.awaitWrites();
+    }
+  }
+
+  /** Reports once {@code files} and all earlier deletions survive a power loss. */
+  public void commitFiles(Collection<RowFile> files, Runnable onDurable) {
+    List<Long> temporaryIds = new ArrayList<>();
+    for (RowFile file : files) {
+      if (!file.isCommitted) {
+        file.isCommitted = true;
+        temporaryIds.add(file.id);
+      }
+    }
+    io.commitFiles(temporaryIds, onDurable);
+  }
+
+  /** Reads all files now, and again after each pause. */
+  public void startScrub() {
+    scrubBlock(new ArrayDeque<>(filesById.values()), 0);
+  }
+
+  void readBlock(Block block, Consumer<byte @Nullable []> onRead) {
+    io.readBlock(
+        block,
+        rows -> {
+          RowFile file = filesById.get(block.fileId());
+          if (rows == null && file != null) {
+            file.markDamaged();
+          }
+          onRead.accept(rows);
+        });
+  }
+
+  void deleteFile(RowFile file) {
+    filesById.remove(file.id);
+    file.blocks.forEach(cache::removeBlock);
+    if (!file.blocks.isEmpty()) {
+      io.deleteFile(file.id);
+    }
+  }
+
+  private RowFile addFile(RowFile file) {
+    filesById.put(file.id, file);
+    return file;
+  }
+
+  private void scrubBlock(ArrayDeque<RowFile> files, int firstIndex) {
+    int index = firstIndex;
+    for (RowFile file = files.peek(); file != null; file = files.peek()) {
+      if (index < file.getBlockCount() && !file.isDeleted() && !file.isDamaged()) {
+        int nextIndex = index + 1;
+        file.readBlock(
+            index,
+            _ -> loop.schedule(io.getScrubPace().blockNanos(), () -> scrubBlock(files, nextIndex)));
+        return;
+      }
+      files.remove();
+      index = 0;
+    }
+    loop.schedule(io.getScrubPace().passNanos(), this::startScrub);
+  }
+}
