@@ -47,8 +47,7 @@ public final class EventTableBenchmark implements AutoCloseable {
       new AggregateSelection(aggregator.getInputTransform(), aggregator.selectAllFeatures());
   private final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
-  private final EventTable table =
-      new EventTable(memory.createTable(1), memory.createTable(2), largeKeys);
+  private final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
   private final TableDirectory directory = new TableDirectory();
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
   private final SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
@@ -172,10 +171,6 @@ public final class EventTableBenchmark implements AutoCloseable {
     int length = row.finish();
     byte[] eventKey = EventKey.encode(KeyCodec.encodeInt64(key), timeMicros, id);
     table.put(0, eventKey, 0, eventKey.length, row.getBuffer(), 0, length);
-    // A store node reclaims 100 times a second.
-    if (eventCount % 1000 == 0) {
-      memory.reclaim();
-    }
   }
 
   private void readBatch() {

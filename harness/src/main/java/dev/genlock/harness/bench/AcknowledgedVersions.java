@@ -1,8 +1,13 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.harness.workload.EventWorkload;
 import dev.genlock.harness.workload.VectorChecker;
 import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadEntity;
 import dev.genlock.harness.workload.WorkloadView;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +18,26 @@ import org.jspecify.annotations.Nullable;
 final class AcknowledgedVersions {
   private static final int MAX_TRACKED_KEY_COUNT = 1 << 16;
 
+  /** Older events may have left the shortest window. */
+  private static final long MAX_EVENT_AGE_NANOS = TimeUnit.MINUTES.toNanos(45);
+
   private final @Nullable AtomicLongArray[] versionsByView;
   private final int[] strideBitsByView;
 
+  private final List<WorkloadEntity> groupings;
+
+  /** By grouping and key, the number of acknowledged events. */
+  private final AtomicIntegerArray[] eventCounts;
+
+  private final long creationNanos = System.nanoTime();
+
   AcknowledgedVersions(Workload workload, boolean enabled) {
+    EventWorkload events = workload.findEvents();
+    groupings = events == null ? List.of() : events.getEntities();
+    eventCounts =
+        groupings.stream()
+            .map(entity -> new AtomicIntegerArray(entity.spec().keyCount()))
+            .toArray(AtomicIntegerArray[]::new);
     versionsByView = new AtomicLongArray[workload.getViews().size()];
     strideBitsByView = new int[versionsByView.length];
     for (WorkloadView view : workload.getViews()) {
@@ -41,6 +62,24 @@ final class AcknowledgedVersions {
     return versions != null && isTracked(view, key, versions)
         ? versions.get(getSlot(view, key))
         : VectorChecker.ANY_VERSION;
+  }
+
+  List<WorkloadEntity> getGroupings() {
+    return groupings;
+  }
+
+  void recordEvent(EventWorkload.Event event) {
+    for (int grouping = 0; grouping < eventCounts.length; grouping++) {
+      eventCounts[grouping].incrementAndGet((int) event.keys()[grouping]);
+    }
+  }
+
+  /** Returns a number of acknowledged events that every window of the key must hold. */
+  long getEventCount(int grouping, long key) {
+    return key < eventCounts[grouping].length()
+            && System.nanoTime() - creationNanos < MAX_EVENT_AGE_NANOS
+        ? eventCounts[grouping].get((int) key)
+        : 0;
   }
 
   private boolean isTracked(WorkloadView view, long key, AtomicLongArray versions) {

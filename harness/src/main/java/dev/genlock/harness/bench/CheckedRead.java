@@ -7,6 +7,7 @@ import dev.genlock.harness.load.PoissonDriver;
 import dev.genlock.harness.workload.ServedBatch;
 import dev.genlock.harness.workload.VectorChecker;
 import dev.genlock.harness.workload.WorkloadDeployment;
+import dev.genlock.harness.workload.WorkloadEntity;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
@@ -43,7 +44,8 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
     this.entityCount = keys.length / vectorCount;
     this.keys = keys;
     this.startMicros = startMicros;
-    minVersions = new long[vectorCount * deployment.views().size()];
+    minVersions =
+        new long[vectorCount * (deployment.views().size() + deployment.eventViews().size())];
   }
 
   /**
@@ -56,6 +58,13 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
       for (int vectorIndex = 0; vectorIndex < vectorCount; vectorIndex++) {
         minVersions[viewIndex * vectorCount + vectorIndex] =
             versions.get(view, getKey(vectorIndex, view.getEntityIndex()));
+      }
+    }
+    List<WorkloadEntity> groupings = versions.getGroupings();
+    for (int grouping = 0; grouping < groupings.size(); grouping++) {
+      for (int vectorIndex = 0; vectorIndex < vectorCount; vectorIndex++) {
+        minVersions[(views.size() + grouping) * vectorCount + vectorIndex] =
+            versions.getEventCount(grouping, getKey(vectorIndex, groupings.get(grouping).index()));
       }
     }
   }
@@ -83,6 +92,11 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
   @Override
   public long getMinVersion(int vectorIndex, int viewIndex) {
     return minVersions[viewIndex * vectorCount + vectorIndex];
+  }
+
+  @Override
+  public long getMinEventCount(int vectorIndex, int groupingIndex) {
+    return getMinVersion(vectorIndex, deployment.views().size() + groupingIndex);
   }
 
   @Override

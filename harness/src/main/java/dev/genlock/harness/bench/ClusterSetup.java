@@ -6,6 +6,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.harness.workload.EventWorkload;
 import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.RowEncoder;
 import dev.genlock.harness.workload.Workload;
@@ -70,6 +71,11 @@ public final class ClusterSetup {
       }
       admin.callAll(seals);
       admin.waitUntilReady(mapToGeneration(views, 1));
+
+      EventWorkload events = workload.findEvents();
+      if (events != null) {
+        EventSetup.prepareViews(events, client, progress);
+      }
 
       List<WorkloadDeployment> deployments = workload.getDeployments();
       progress.accept("Promoting %d deployments".formatted(deployments.size()));

@@ -7,6 +7,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.harness.workload.EventWorkload;
 import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.RowEncoder;
 import dev.genlock.harness.workload.Workload;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A Genlock cluster that {@link ClusterSetup} has prepared, reached through the Java client. */
@@ -153,6 +155,14 @@ final class GenlockTarget implements Target {
               source.keyspaceId, block.toByteArray(), ClientRequest.WriteKind.PUSH, null);
         };
     return client.whenConnected().thenApply(connected -> writer);
+  }
+
+  @Override
+  public CompletableFuture<Function<List<EventWorkload.Event>, CompletableFuture<?>>>
+      openEventClient(EventLoop loop) {
+    return createClient(loop)
+        .openWriterAsync(EventWorkload.SOURCE_NAME, 1, null)
+        .thenApply(EventLoad::createWriter);
   }
 
   @Override

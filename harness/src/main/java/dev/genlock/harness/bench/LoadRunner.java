@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The clients of one load process on one target, and the runs that they make. */
 final class LoadRunner {
@@ -28,6 +29,7 @@ final class LoadRunner {
   private final Consumer<String> progress;
   private final List<ReadLoad> readLoads = new ArrayList<>();
   private final List<WriteLoad> writeLoads = new ArrayList<>();
+  private final List<EventLoad> eventLoads = new ArrayList<>();
 
   /** Opens the clients, on as many loops of {@code network} as this process has CPUs for. */
   LoadRunner(
@@ -54,7 +56,13 @@ final class LoadRunner {
       writeLoads.add(
           new WriteLoad(workload, target, loop, clients.length, versions, random.split()));
     }
-    int maxLoopCount = Math.max(1, cpuCount - writeLoads.size());
+    int eventClientCount = spec.events().eventsPerSecond() > 0 ? spec.writes().clientCount() : 0;
+    for (int[] clients : share.assignWriteClients(eventClientCount, Math.ceilDiv(cpuCount, 4))) {
+      EventLoop loop = network.createLoop("bench-events-" + eventLoads.size());
+      eventLoads.add(
+          new EventLoad(workload, target, loop, clients.length, versions, random.split()));
+    }
+    int maxLoopCount = Math.max(1, cpuCount - writeLoads.size() - eventLoads.size());
     if (maxLoopCount > 1 && spec.reads().clientCount() <= 2 * maxLoopCount) {
       // Loops with two clients would saturate while those with one left their CPUs half idle.
       maxLoopCount *= 2;
@@ -142,11 +150,15 @@ final class LoadRunner {
   }
 
   List<PoissonDriver> startWrites(RunSchedule schedule) {
-    return writeLoads.stream().map(load -> load.start(schedule)).toList();
+    return Stream.concat(
+            writeLoads.stream().map(load -> load.start(schedule)),
+            eventLoads.stream().map(load -> load.start(schedule)))
+        .toList();
   }
 
   long getWrittenRowCount() {
-    return writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum();
+    return writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum()
+        + eventLoads.stream().mapToLong(EventLoad::getAcknowledgedEventCount).sum();
   }
 
   private RunRecord.Counters sampleCounters() {

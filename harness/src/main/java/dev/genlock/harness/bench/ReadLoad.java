@@ -50,7 +50,7 @@ final class ReadLoad implements PoissonDriver.Operation {
     this.versions = versions;
     this.random = random;
     keySampler = new KeySampler(workload, random);
-    checker = new VectorChecker(workload.getSpec());
+    checker = new VectorChecker(workload);
     entities = workload.getEntities().toArray(new WorkloadEntity[0]);
     candidateEntityIndex = workload.getCandidateEntityIndex();
     for (int clientIndex : clientIndexes) {

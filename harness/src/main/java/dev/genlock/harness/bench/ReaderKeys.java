@@ -3,22 +3,26 @@ package dev.genlock.harness.bench;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.KeyBatch;
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.harness.workload.EventWorkload;
 import dev.genlock.harness.workload.KeyType;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadEntity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The reusable key batches of one reader. Not thread-safe. */
 final class ReaderKeys {
   private record Column(WorkloadEntity entity, int partIndex) {}
 
   private final Column[] columns;
+  private final @Nullable EventWorkload events;
   private final KeyBatch singleBatch;
   private final KeyBatch fullBatch;
 
   ReaderKeys(Workload workload, FeatureReader reader) {
+    events = workload.findEvents();
     Map<String, Column> columnsByName = new HashMap<>();
     for (WorkloadEntity entity : workload.getEntities()) {
       List<EntityDefinition> parts = entity.createDefinitions();
@@ -49,6 +53,10 @@ final class ReaderKeys {
               vectorIndex, columnIndex, entity.getKeyPart(key, columns[columnIndex].partIndex));
         }
       }
+    }
+    for (int index = 0; events != null && index < call.getVectorCount(); index++) {
+      long key = call.getKey(index, events.getEntities().getFirst().index());
+      batch.setRequestField(index, EventWorkload.REQUEST_FIELD, EventWorkload.getBasket(key));
     }
     return batch;
   }

@@ -1,10 +1,13 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.harness.workload.EventWorkload;
 import dev.genlock.harness.workload.WorkloadDeployment;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A system under test that holds a workload's rows. Closing it closes its clients. */
 public interface Target extends AutoCloseable {
@@ -13,6 +16,13 @@ public interface Target extends AutoCloseable {
       EventLoop loop, int clientIndex, List<WorkloadDeployment> deployments);
 
   CompletableFuture<WriteClient> openWriteClient(EventLoop loop);
+
+  /** Opens a client whose function writes events, on {@code loop}. */
+  default CompletableFuture<Function<List<EventWorkload.Event>, CompletableFuture<?>>>
+      openEventClient(EventLoop loop) {
+    throw GenlockException.invalidArgument(
+        "a peer has no aggregates; use a workload without events");
+  }
 
   /** Returns whether a read must see every write that was acknowledged before it began. */
   boolean promisesReadAfterWrite();

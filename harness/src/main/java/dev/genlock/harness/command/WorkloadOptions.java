@@ -16,8 +16,8 @@ final class WorkloadOptions {
       paramLabel = "FILE",
       defaultValue = "small.yaml",
       description =
-          "The workload file, or a bundled one: dense.yaml, sparse.yaml, ranking.yaml, small.yaml"
-              + " or tiny.yaml. Default: ${DEFAULT-VALUE}.")
+          "The workload file, or a bundled one: dense.yaml, sparse.yaml, ranking.yaml,"
+              + " aggregates.yaml, small.yaml or tiny.yaml. Default: ${DEFAULT-VALUE}.")
   private Path file;
 
   @Option(

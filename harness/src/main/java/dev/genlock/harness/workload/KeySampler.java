@@ -59,7 +59,7 @@ public final class KeySampler {
     return NO_KEY;
   }
 
-  private long sampleKnownKey(WorkloadEntity entity, long nowMicros) {
+  public long sampleKnownKey(WorkloadEntity entity, long nowMicros) {
     long drift = (long) (nowMicros * 1e-6 * reads.driftKeysPerSecond());
     return Math.floorMod(
         rankSamplers[entity.index()].sample() - 1 + drift, entity.spec().keyCount());

@@ -36,6 +36,11 @@ public final class StreamSampler {
 
   /** Returns {@code nowMicros}, or an earlier time for a row that arrives late. */
   public long sampleEventTimeMicros(long nowMicros) {
+    return sampleEventTimeMicros(writes, random, nowMicros);
+  }
+
+  public static long sampleEventTimeMicros(
+      WorkloadSpec.Writes writes, RandomGenerator random, long nowMicros) {
     return random.nextDouble() < writes.lateFraction()
         ? nowMicros - (long) (random.nextDouble() * writes.maxLatenessSeconds() * 1e6)
         : nowMicros;

@@ -22,6 +22,7 @@ public final class VectorChecker {
   private static final long CLOCK_TOLERANCE_MICROS = 1_000_000;
 
   private final long maxStalenessMicros;
+  private final @Nullable EventChecker eventChecker;
   private double[] values = new double[0];
   private boolean[] valid = new boolean[0];
   private long[] firstVersions = new long[0];
@@ -50,12 +51,19 @@ public final class VectorChecker {
     /** Returns the newest event time that was acknowledged for the row before the read began. */
     long getMinVersion(int vectorIndex, int viewIndex);
 
+    /** Returns how many streamed events of a grouping's key were acknowledged before the read. */
+    default long getMinEventCount(int vectorIndex, int groupingIndex) {
+      return 0;
+    }
+
     /** Returns the wall time at which the read began. */
     long getStartMicros();
   }
 
-  public VectorChecker(WorkloadSpec spec) {
-    long boundSeconds = spec.views().maxStalenessSeconds();
+  public VectorChecker(Workload workload) {
+    EventWorkload events = workload.findEvents();
+    eventChecker = events == null ? null : new EventChecker(events);
+    long boundSeconds = workload.getSpec().views().maxStalenessSeconds();
     maxStalenessMicros = boundSeconds == 0 ? Long.MAX_VALUE / 2 : boundSeconds * 1_000_000;
   }
 
@@ -158,9 +166,13 @@ public final class VectorChecker {
       }
       first += view.servedFeatureCount;
     }
-    return first == batch.getFeatureCount()
+    int featureCount = first + (eventChecker == null ? 0 : eventChecker.getFeatureCount());
+    if (featureCount != batch.getFeatureCount()) {
+      return describe("feature count", featureCount, batch.getFeatureCount());
+    }
+    return eventChecker == null
         ? null
-        : describe("feature count", first, batch.getFeatureCount());
+        : eventChecker.findDefect(request, vectorIndex, vector, first, values, valid, vectorOffset);
   }
 
   private boolean equalsFirstVector(ServedVector vector, int viewIndex, int start, int end) {

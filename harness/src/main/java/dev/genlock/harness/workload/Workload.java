@@ -1,11 +1,13 @@
 package dev.genlock.harness.workload;
 
+import dev.genlock.core.definition.FeatureView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entities, views and deployments that a {@link WorkloadSpec} describes. Equal specs give equal
@@ -17,24 +19,35 @@ public final class Workload {
   private final List<WorkloadView> views = new ArrayList<>();
   private final List<WorkloadDeployment> deployments = new ArrayList<>();
   private final WeightedChoice deploymentTraffic;
+  private final @Nullable EventWorkload events;
 
   public Workload(WorkloadSpec spec) {
     this.spec = spec;
     RandomGenerator random = new SplittableRandom(spec.seed());
     spec.entities().forEach((name, entity) -> addEntity(name, entity, random));
+    List<String> names = List.copyOf(spec.entities().keySet());
+    List<WorkloadEntity> groupings =
+        spec.events().entities().stream().map(name -> entities.get(names.indexOf(name))).toList();
+    events = groupings.isEmpty() ? null : new EventWorkload(spec, groupings);
+    List<FeatureView> eventViews = events == null ? List.of() : events.getViews();
     double[] trafficWeights = new double[spec.deployments().count()];
     List<List<WorkloadView>> viewsByEntity = entities.stream().map(this::getViews).toList();
     for (int index = 0; index < trafficWeights.length; index++) {
       trafficWeights[index] = StrictMath.pow(index + 1, -spec.deployments().zipfExponent());
       List<WorkloadView> selected = new ArrayList<>();
       viewsByEntity.forEach(candidates -> selectViews(candidates, selected, random));
-      deployments.add(new WorkloadDeployment(index, "model_" + index, List.copyOf(selected)));
+      deployments.add(
+          new WorkloadDeployment(index, "model_" + index, List.copyOf(selected), eventViews));
     }
     deploymentTraffic = new WeightedChoice(trafficWeights);
   }
 
   public WorkloadSpec getSpec() {
     return spec;
+  }
+
+  public @Nullable EventWorkload findEvents() {
+    return events;
   }
 
   public List<WorkloadEntity> getEntities() {

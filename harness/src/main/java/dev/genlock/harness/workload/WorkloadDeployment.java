@@ -1,21 +1,25 @@
 package dev.genlock.harness.workload;
 
+import dev.genlock.core.definition.FeatureView;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestBuilder;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * One deployment of a workload. Its manifests list the served features of {@code views}, in order.
+ * One deployment of a workload. Its manifests list the served features of {@code views}, in order,
+ * and then all features of generation 1 of {@code eventViews}.
  */
-public record WorkloadDeployment(int index, String name, List<WorkloadView> views) {
+public record WorkloadDeployment(
+    int index, String name, List<WorkloadView> views, List<FeatureView> eventViews) {
   /** Returns the feature references of the manifest that pins the given generation of each view. */
   public List<String> formatReferences(ToIntFunction<WorkloadView> generationOf) {
-    return views.stream()
-        .flatMap(view -> view.formatReferences(generationOf.applyAsInt(view)))
+    return Stream.concat(
+            views.stream().flatMap(view -> view.formatReferences(generationOf.applyAsInt(view))),
+            eventViews.stream().map(view -> view.name() + "@1:*"))
         .toList();
   }
 
@@ -26,8 +30,12 @@ public record WorkloadDeployment(int index, String name, List<WorkloadView> view
     return ManifestBuilder.build(
         formatReferences(generationOf),
         name ->
-            Objects.requireNonNull(viewsByName.get(name.name()))
-                .createViewDefinition(name.number()),
+            viewsByName.containsKey(name.name())
+                ? viewsByName.get(name.name()).createViewDefinition(name.number())
+                : eventViews.stream()
+                    .filter(view -> view.name().equals(name.name()))
+                    .findFirst()
+                    .orElseThrow(),
         false);
   }
 }

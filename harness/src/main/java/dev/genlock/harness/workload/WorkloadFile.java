@@ -29,6 +29,7 @@ public final class WorkloadFile {
       """
       key_type: int64
       reads: {single_call_fraction: 0, burst_fraction: 0}
+      events: {entities: [], events_per_second: 0, initial_events_per_key: 0}
       views: {unused_column_count: 0}
       deployments: {unused_feature_fraction: 0}
       cluster: {link_megabits_per_second: 0, link_queue_millis: 2000}

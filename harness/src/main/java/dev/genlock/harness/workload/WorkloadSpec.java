@@ -1,6 +1,7 @@
 package dev.genlock.harness.workload;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -16,6 +17,7 @@ public record WorkloadSpec(
     Deployments deployments,
     Reads reads,
     Writes writes,
+    Events events,
     Rollouts rollouts,
     Cluster cluster,
     Measurement measurement) {
@@ -23,6 +25,13 @@ public record WorkloadSpec(
   public WorkloadSpec {
     // Result files of format versions 1 and 2 have no key type.
     keyType = Objects.requireNonNullElse(keyType, KeyType.INT64);
+    events = Objects.requireNonNullElse(events, new Events(List.of(), 0, 0));
+    if (!entities.keySet().containsAll(events.entities())
+        || (keyType != KeyType.INT64 && !events.entities().isEmpty())) {
+      throw new IllegalArgumentException(
+          "events.entities must be among %s and need key_type int64, but are %s"
+              .formatted(entities.keySet(), events.entities()));
+    }
     checkRange("the number of entities", entities.size(), 1, 16);
     if (reads.vectorsPerCall() > 1 && !entities.containsKey(reads.candidateEntity())) {
       throw new IllegalArgumentException(
@@ -45,7 +54,7 @@ public record WorkloadSpec(
       checkRange("write_weight", writeWeight, 0, 1e9);
       checkRange("embedding_view_fraction", embeddingViewFraction, 0, 1);
       int viewCount = viewGroups.values().stream().mapToInt(ViewGroup::viewCount).sum();
-      checkRange("views_per_manifest", viewsPerManifest, 1, viewCount);
+      checkRange("views_per_manifest", viewsPerManifest, 0, viewCount);
     }
   }
 
@@ -169,6 +178,20 @@ public record WorkloadSpec(
       checkRange("max_lateness_seconds", maxLatenessSeconds, 0, 86_400);
       checkRange("max_lag_seconds", (double) maxLagSeconds, 0, 1e9);
       checkRange("generation_count", generationCount, 1, 100);
+    }
+  }
+
+  /**
+   * The event source, whose calls have {@code writes.rowsPerCall} events.
+   *
+   * @param entities the groupings, each with one aggregate view in every manifest; none for no
+   *     source
+   * @param initialEventsPerKey the loaded events of each key of the first grouping
+   */
+  public record Events(List<String> entities, double eventsPerSecond, int initialEventsPerKey) {
+    public Events {
+      checkRange("events_per_second", eventsPerSecond, 0, entities.isEmpty() ? 0 : 1e9);
+      checkRange("initial_events_per_key", initialEventsPerKey, 0, 1e9);
     }
   }
 

@@ -20,7 +20,7 @@ class VectorCheckerTest {
   private static final WorkloadView VIEW =
       WORKLOAD.getViews(WORKLOAD.getEntities().get(2)).getFirst();
   private static final WorkloadDeployment DEPLOYMENT =
-      new WorkloadDeployment(0, "model", List.of(VIEW));
+      new WorkloadDeployment(0, "model", List.of(VIEW), List.of());
   private static final RowLayout LAYOUT = RowLayout.of(VIEW.createViewDefinition(1));
   private static final long KEY = findKey(true);
 
@@ -107,7 +107,7 @@ class VectorCheckerTest {
     byte[][][] vectors =
         Arrays.stream(rows).map(row -> new byte[][] {row}).toArray(byte[][][]::new);
     List<String> defects = new ArrayList<>();
-    new VectorChecker(WORKLOAD.getSpec())
+    new VectorChecker(WORKLOAD)
         .reportDefects(
             new Request(key, minVersion, rows.length),
             new PackedBatch(new PackedVector.Layout(DEPLOYMENT, view -> LAYOUT), vectors),

@@ -5,6 +5,7 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.TableDirectory;
+import dev.genlock.store.table.TableFactory;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -24,9 +25,16 @@ public final class EventTable implements SourceTable {
   /** Well below the limit of a chunk, so that a key does not change its form with each write. */
   private static final int MAX_SHRUNKEN_EVENT_COUNT = ChunkReader.MAX_EVENT_COUNT / 2;
 
+  /**
+   * Each event moves its chunk to a larger record. If all keys grow alike, as in a load, no chunk
+   * reuses the old one, so the compaction must keep pace with the writes.
+   */
+  private static final int REPLACED_BYTES_PER_RECLAIM = 64 << 10;
+
   final TableSummaries summaries = new TableSummaries();
   private final SourceTable entityKeys;
   private final SourceTable chunks;
+  private final TableFactory memory;
   private final LargeKeyIndex largeKeys;
   private final EventScans scans;
   private final ChunkReader reader = new ChunkReader();
@@ -34,11 +42,14 @@ public final class EventTable implements SourceTable {
   private final StoredEvent writtenEvent = new StoredEvent();
   private long rowCount;
   private long lastChunkId;
+  private int bytesSinceReclaim;
 
-  /** Takes over two empty tables. {@code entityKeys} may be published already. */
-  public EventTable(SourceTable entityKeys, SourceTable chunks, LargeKeyIndex largeKeys) {
+  /** Takes over the empty {@code entityKeys}, a table of {@code memory} that may be published. */
+  public EventTable(
+      SourceTable entityKeys, TableFactory memory, long seed, LargeKeyIndex largeKeys) {
+    this.memory = memory;
     this.entityKeys = entityKeys;
-    this.chunks = chunks;
+    chunks = memory.createSourceTable(seed);
     this.largeKeys = largeKeys;
     scans = new EventScans(this, entityKeys);
   }
@@ -169,6 +180,11 @@ public final class EventTable implements SourceTable {
       } finally {
         largeKey.lock.unlockWrite(stamp);
       }
+    }
+    bytesSinceReclaim += reader.length;
+    if (bytesSinceReclaim >= REPLACED_BYTES_PER_RECLAIM) {
+      bytesSinceReclaim = 0;
+      memory.reclaim();
     }
     rowCount += (event == null ? 0 : 1) - (isReplaced ? 1 : 0);
     return isReplaced;

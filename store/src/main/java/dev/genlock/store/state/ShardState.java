@@ -350,8 +350,7 @@ public final class ShardState {
         || !EventKey.isEventKey(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())) {
       return rows;
     }
-    EventTable events =
-        new EventTable(rows, memory.createSourceTable(random.nextLong()), largeKeys);
+    EventTable events = new EventTable(rows, memory, random.nextLong(), largeKeys);
     if (isStaged) {
       table.stagedRows = events;
     } else {

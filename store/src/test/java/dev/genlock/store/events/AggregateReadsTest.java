@@ -77,8 +77,7 @@ class AggregateReadsTest {
 
   private final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
-  private final EventTable table =
-      new EventTable(memory.createTable(1), memory.createTable(2), largeKeys);
+  private final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
   private final TableDirectory directory = new TableDirectory();
   private final SourceRowEncoder encoder = new SourceRowEncoder(VIEW.source());
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();

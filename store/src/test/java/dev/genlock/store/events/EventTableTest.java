@@ -27,8 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EventTableTest {
   private final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
-  private final EventTable table =
-      new EventTable(memory.createTable(1), memory.createTable(2), largeKeys);
+  private final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
   private final Map<ByteBuffer, ByteBuffer> expectedRows = new HashMap<>();
   private final List<byte[]> usedKeys = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(1);
