@@ -324,7 +324,7 @@ MUTATIONS = [
     ),
     Mutation(
         "erasure-after-recovery",
-        [("ServingView", "hasLostErasure(image, roster, replica.getState())", "false")],
+        [("ReadableShards", "hasLostErasure(image, roster, replica.getState())", "false")],
         "simulator",
         "ForcedRecoveryTest",
     ),

@@ -117,7 +117,7 @@ MUTATIONS = [
         [
             (
                 "ReadPlanner",
-                "checkPending ? shard.getPendingKeys() : PendingKeys.NONE",
+                "shard.getPendingKeys()",
                 "PendingKeys.NONE",
             )
         ],
@@ -365,7 +365,7 @@ MUTATIONS = [
         [("StalenessCheck", "nowNanos / 1000 + call.clusterTimeOffsetMicros", "wallMicros")],
     ),
     Mutation(
-        "scan-decided-wait", [("ClientService", "if (!replica.isCurrentPrimary())", "if (false)")]
+        "scan-decided-wait", [("ShardService", "if (!replica.isCurrentPrimary())", "if (false)")]
     ),
     Mutation(
         "checkpoint-order",

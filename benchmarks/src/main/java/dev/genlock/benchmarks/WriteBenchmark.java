@@ -100,7 +100,9 @@ public final class WriteBenchmark {
             .withFreeBasePort()
             .withRegistryNodeCount(1)
             .withStoreNodeCount(Integer.parseInt(arguments[0]))
-            .withCpus(NodeRole.STORE, Arrays.stream(arguments[1].split(",")).map(Integer::valueOf).toList());
+            .withCpus(
+                NodeRole.STORE,
+                Arrays.stream(arguments[1].split(",")).map(Integer::valueOf).toList());
     try (LocalCluster cluster = LocalCluster.startTemporary(options)) {
       int keyCount = Integer.parseInt(arguments[2]) / CHECKED_BATCH_SIZE * CHECKED_BATCH_SIZE;
       WriteBenchmark benchmark = new WriteBenchmark(cluster, keyCount);
@@ -139,7 +141,9 @@ public final class WriteBenchmark {
     double rowCount = LongStream.of(rowCounts).sum() - startCount;
     printLine(
         "%s: %.0f rows/s, %.2f µs of store CPU per row",
-        name, rowCount * 1e9 / (System.nanoTime() - startNanos), (getStoreCpuNanos() - startCpuNanos) / 1e3 / rowCount);
+        name,
+        rowCount * 1e9 / (System.nanoTime() - startNanos),
+        (getStoreCpuNanos() - startCpuNanos) / 1e3 / rowCount);
   }
 
   /** Calls arrive in a Poisson process, and count from their scheduled times. */
@@ -152,7 +156,9 @@ public final class WriteBenchmark {
         clientIndex -> {
           SplittableRandom random = new SplittableRandom();
           List<CompletableFuture<Void>> calls = new ArrayList<>();
-          for (long nanos = 0; nanos < PHASE_NANOS; nanos += (long) (random.nextExponential() * meanGapNanos)) {
+          for (long nanos = 0;
+              nanos < PHASE_NANOS;
+              nanos += (long) (random.nextExponential() * meanGapNanos)) {
             long dueNanos = startNanos + nanos;
             while (dueNanos - System.nanoTime() > 0) {
               LockSupport.parkNanos(dueNanos - System.nanoTime());
@@ -165,22 +171,33 @@ public final class WriteBenchmark {
         });
     printLine(
         "%d rows/s: write %s, %.2f store CPUs",
-        rowsPerSecond, formatLatencies(latencies), (double) (getStoreCpuNanos() - startCpuNanos) / PHASE_NANOS);
+        rowsPerSecond,
+        formatLatencies(latencies),
+        (double) (getStoreCpuNanos() - startCpuNanos) / PHASE_NANOS);
   }
 
   private void measureBackfill() {
     FeatureReader reader = clients.getLast().openViewReader("order_view", generation);
-    Histogram idleLatencies = probeReads(reader, CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)));
+    Histogram idleLatencies =
+        probeReads(
+            reader,
+            CompletableFuture.runAsync(
+                () -> {}, CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)));
     expectedSuffix = "/" + ++generation;
     long startCpuNanos = getStoreCpuNanos();
     long startNanos = System.nanoTime();
     admin.applyDefinitions(DEFINITIONS.formatted("note + '" + expectedSuffix + "'"));
     Histogram latencies =
-        probeReads(reader, CompletableFuture.runAsync(() -> admin.waitUntilReady(List.of("order_view@" + generation), _ -> {})));
+        probeReads(
+            reader,
+            CompletableFuture.runAsync(
+                () -> admin.waitUntilReady(List.of("order_view@" + generation), _ -> {})));
     printLine(
         "backfill: %.1f s, %.1f s of store CPU; read %s; before it %s",
-        (System.nanoTime() - startNanos) / 1e9, (getStoreCpuNanos() - startCpuNanos) / 1e9,
-        formatLatencies(latencies), formatLatencies(idleLatencies));
+        (System.nanoTime() - startNanos) / 1e9,
+        (getStoreCpuNanos() - startCpuNanos) / 1e9,
+        formatLatencies(latencies),
+        formatLatencies(idleLatencies));
   }
 
   private Histogram probeReads(FeatureReader reader, CompletableFuture<Void> end) {
@@ -201,14 +218,17 @@ public final class WriteBenchmark {
     long startNanos = System.nanoTime();
     cluster.startMissingNodes();
     writeRows(0, BULK_CALL_ROW_COUNT).join();
-    printLine("restart: %.1f s until every shard took a write", (System.nanoTime() - startNanos) / 1e9);
+    printLine(
+        "restart: %.1f s until every shard took a write", (System.nanoTime() - startNanos) / 1e9);
   }
 
   private void checkRows() {
     runClients(
         clientIndex -> {
           FeatureReader reader = clients.get(clientIndex).openViewReader("order_view", generation);
-          for (int key = clientIndex * CHECKED_BATCH_SIZE; key < keyCount; key += CLIENT_COUNT * CHECKED_BATCH_SIZE) {
+          for (int key = clientIndex * CHECKED_BATCH_SIZE;
+              key < keyCount;
+              key += CLIENT_COUNT * CHECKED_BATCH_SIZE) {
             checkBatch(reader, key, CHECKED_BATCH_SIZE, true);
           }
         });
@@ -217,14 +237,20 @@ public final class WriteBenchmark {
 
   private void checkBatch(FeatureReader reader, int firstKey, int count, boolean checksNote) {
     FeatureBatch batch =
-        reader.getVectorsAsync(LongStream.range(firstKey, firstKey + count).mapToObj(key -> Map.of("order_id", key)).toList()).join();
+        reader
+            .getVectorsAsync(
+                LongStream.range(firstKey, firstKey + count)
+                    .mapToObj(key -> Map.of("order_id", key))
+                    .toList())
+            .join();
     for (int index = 0; index < count; index++) {
       FeatureVector vector = batch.getVector(index);
       long expected = expectedSequences[firstKey + index];
       if (vector.getStatus(0) != FeatureStatus.PRESENT
           || vector.getLong(0) != expected
           || (checksNote && !(formatNote(expected) + expectedSuffix).equals(vector.getString(1)))) {
-        throw new IllegalStateException("key %d has %s; expected sequence %d".formatted(firstKey + index, vector, expected));
+        throw new IllegalStateException(
+            "key %d has %s; expected sequence %d".formatted(firstKey + index, vector, expected));
       }
     }
   }
@@ -247,7 +273,10 @@ public final class WriteBenchmark {
       block.append(source.id(), keyBytes, 0, keyBytes.length, row.getBuffer(), 0, length);
     }
     rowCounts[clientIndex] += rowCount;
-    return clients.get(clientIndex).writeBlockAsync(source.keyspaceId(), block.toByteArray(), ClientRequest.WriteKind.PUSH, null);
+    return clients
+        .get(clientIndex)
+        .writeBlockAsync(
+            source.keyspaceId(), block.toByteArray(), ClientRequest.WriteKind.PUSH, null);
   }
 
   private static String formatNote(long sequence) {
@@ -256,19 +285,28 @@ public final class WriteBenchmark {
 
   private static void runClients(IntConsumer task) {
     IntStream.range(0, CLIENT_COUNT)
-        .mapToObj(index -> CompletableFuture.runAsync(() -> task.accept(index), Thread.ofPlatform().daemon()::start))
+        .mapToObj(
+            index ->
+                CompletableFuture.runAsync(
+                    () -> task.accept(index), Thread.ofPlatform().daemon()::start))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
   private long getStoreCpuNanos() {
     return cluster.getNodes(NodeRole.STORE).stream()
-        .mapToLong(node -> node.findProcess().orElseThrow().info().totalCpuDuration().orElseThrow().toNanos())
+        .mapToLong(
+            node ->
+                node.findProcess().orElseThrow().info().totalCpuDuration().orElseThrow().toNanos())
         .sum();
   }
 
   private static String formatLatencies(Histogram nanos) {
-    return String.format(Locale.ROOT, "p50 %.2f ms, p99 %.2f ms", nanos.getValueAtPercentile(50) / 1e6, nanos.getValueAtPercentile(99) / 1e6);
+    return String.format(
+        Locale.ROOT,
+        "p50 %.2f ms, p99 %.2f ms",
+        nanos.getValueAtPercentile(50) / 1e6,
+        nanos.getValueAtPercentile(99) / 1e6);
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import dev.genlock.store.replication.VisibilitySettings;
 import dev.genlock.store.round.FrameBudget;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param maxLogLength the entries after which a shard's disk asks for a checkpoint
  * @param snapshotInterval the entries between two snapshots of the registry
  * @param readTimeout a long one lets replies that outlived their lease reach a waiting call
+ * @param shardLoopCount 0 if the node loop owns the shards
  * @param batchBytes the rows in one backfill batch; the other batch limits are small multiples
  */
 record ClusterShape(
@@ -26,7 +28,40 @@ record ClusterShape(
     Duration replacementDelay,
     Duration readTimeout,
     FrameBudget frameBudget,
-    VisibilitySettings visibility) {
+    VisibilitySettings visibility,
+    int shardLoopCount) {
+
+  /** A cluster whose nodes keep their shards on the node loop. */
+  ClusterShape(
+      int registryNodeCount,
+      int storeNodeCount,
+      int replicationFactor,
+      int readLoopCount,
+      long maxLatencyNanos,
+      long maxSyncNanos,
+      int maxLogLength,
+      int snapshotInterval,
+      int batchBytes,
+      Duration replacementDelay,
+      Duration readTimeout,
+      FrameBudget frameBudget,
+      VisibilitySettings visibility) {
+    this(
+        registryNodeCount,
+        storeNodeCount,
+        replicationFactor,
+        readLoopCount,
+        maxLatencyNanos,
+        maxSyncNanos,
+        maxLogLength,
+        snapshotInterval,
+        batchBytes,
+        replacementDelay,
+        readTimeout,
+        frameBudget,
+        visibility,
+        0);
+  }
 
   /** A cluster that sends its entries directly. */
   ClusterShape(
@@ -61,7 +96,7 @@ record ClusterShape(
     return frameBudget.maxDirectPeerCount() == 0;
   }
 
-  static ClusterShape draw(RandomGenerator random) {
+  static ClusterShape draw(RandomGenerator random, long seed) {
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
     boolean hasRelays = random.nextInt(3) == 0;
     FrameBudget budget =
@@ -81,7 +116,8 @@ record ClusterShape(
         hasRelays
             ? new FrameBudget(budget.framesPerSecond(), 0, 25_000_000L << random.nextInt(4))
             : budget,
-        drawVisibility(random));
+        drawVisibility(random),
+        Math.max(0, new SplittableRandom(seed).nextInt(-1, 4)));
   }
 
   /** Two seeds in three schedule every entry, some with a lead that outlasts a change of term. */

@@ -15,11 +15,13 @@ import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.simulator.machine.SimulatedLoop;
 import dev.genlock.simulator.machine.SimulatedProcess;
 import dev.genlock.simulator.machine.WriteFault;
+import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
+import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
@@ -36,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,7 @@ final class SimulatedStoreServer implements Server {
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
   private Supplier<@Nullable Lease> newestLease = () -> null;
   private Consumer<Runnable> announceStop = Runnable::run;
+  private LongSupplier getTableBytes = () -> 0;
 
   SimulatedStoreServer(SimulatedCluster cluster, int number, List<Address> registryAddresses) {
     this.cluster = cluster;
@@ -123,13 +127,24 @@ final class SimulatedStoreServer implements Server {
   public void start() {
     SimulatedProcess process = host.startProcess();
     SimulatedLoop loop = process.createLoop();
+    List<SimulatedLoop> shardLoops =
+        cluster.shape.shardLoopCount() == 0
+            ? List.of(loop)
+            : Stream.generate(process::createLoop).limit(cluster.shape.shardLoopCount()).toList();
     List<EventLoop> readLoops =
         Stream.<EventLoop>generate(process::createLoop)
             .limit(cluster.shape.readLoopCount())
             .toList();
     Network sockets = cluster.network.attach(process);
     TableMemory memory = new TableMemory();
-    memories.add(memory);
+    ShardDisk shardDisk =
+        disk.open(
+            loop, shardId -> shardLoops.get(Handoff.getLoopIndex(shardId, shardLoops.size())));
+    List<StoreNode.ShardLoop> groups =
+        shardLoops.stream()
+            .map(shardLoop -> createShardLoop(shardLoop, memory.createSibling()))
+            .toList();
+    getTableBytes = () -> groups.stream().mapToLong(group -> group.tables().getUsedBytes()).sum();
     TransformCompiler compiler =
         (view, onCompiled) ->
             loop.schedule(
@@ -140,24 +155,15 @@ final class SimulatedStoreServer implements Server {
                             ? ViewTransform.compile(view.definition(), true)
                             : TRANSFORMS.computeIfAbsent(view.definition(), ViewTransform::compile),
                         null));
-    WorkerPool workers =
-        (task, onDone) ->
-            loop.schedule(
-                loop.getRandom().nextLong(MAX_WORKER_NANOS),
-                () -> {
-                  task.run();
-                  onDone.run();
-                });
+
     StoreNode.Host environment =
         new StoreNode.Host(
             loop,
             loop::execute,
             sockets,
-            disk.open(loop),
-            memory,
-            disk.openRowFiles(loop),
+            shardDisk,
+            groups,
             compiler,
-            workers,
             meters,
             this::restartRejected);
     loop.execute(
@@ -198,6 +204,20 @@ final class SimulatedStoreServer implements Server {
             sockets.listen(settings.clientAddress(), readLoops, node::acceptClient);
           }
         });
+  }
+
+  private StoreNode.ShardLoop createShardLoop(SimulatedLoop loop, TableMemory memory) {
+    memories.add(memory);
+
+    WorkerPool workers =
+        (task, onDone) ->
+            loop.schedule(
+                loop.getRandom().nextLong(MAX_WORKER_NANOS),
+                () -> {
+                  task.run();
+                  onDone.run();
+                });
+    return new StoreNode.ShardLoop(loop, memory, disk.openRowFiles(loop), workers);
   }
 
   @Override
@@ -255,11 +275,11 @@ final class SimulatedStoreServer implements Server {
     TableMemory memory = memories.getLast();
     RowTable ballast = memory.createTable(0);
     byte[] row = new byte[BALLAST_ROW_BYTES];
-    for (long index = 0; memory.getUsedBytes() < fraction * cluster.memoryLimitBytes; index++) {
+    for (long index = 0; getTableBytes.getAsLong() < fraction * cluster.memoryLimitBytes; index++) {
       byte[] key = KeyCodec.encodeInt64(index);
       ballast.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
     }
-    cluster.scheduler.trace(host.getName(), () -> "uses " + memory.getUsedBytes() + " bytes");
+    cluster.scheduler.trace(host.getName(), () -> "uses " + getTableBytes.getAsLong() + " bytes");
     cluster.scheduler.schedule(
         durationNanos,
         () -> {

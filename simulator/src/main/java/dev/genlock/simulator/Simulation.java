@@ -80,14 +80,14 @@ public final class Simulation {
   }
 
   private SimulationResult runAndCheck(long seed, boolean allowsLastingCut) {
-    runCluster(allowsLastingCut);
+    runCluster(seed, allowsLastingCut);
     History history = new History(0, operations);
     return new SimulationResult(seed, listFailures(history), history, scheduler.getCounters());
   }
 
-  private void runCluster(boolean allowsLastingCut) {
+  private void runCluster(long seed, boolean allowsLastingCut) {
     RandomGenerator random = scheduler.splitRandom();
-    ClusterShape shape = ClusterShape.draw(random);
+    ClusterShape shape = ClusterShape.draw(random, seed);
     ScenarioSettings settings =
         new ScenarioSettings(
             4 << random.nextInt(5),

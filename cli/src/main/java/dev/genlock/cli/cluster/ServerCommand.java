@@ -122,6 +122,7 @@ public final class ServerCommand implements Callable<Integer> {
             requireOption(options.dataDirectory, "--data-dir"),
             options.host,
             Objects.requireNonNullElse(options.threadCount, resources.getReadLoopCount()),
+            Objects.requireNonNullElse(options.shardThreadCount, resources.getShardLoopCount()),
             credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     Duration warmupLimit = options.getWarmupLimit();

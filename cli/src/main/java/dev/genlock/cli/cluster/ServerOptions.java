@@ -128,6 +128,13 @@ final class ServerOptions {
   @Nullable Integer threadCount;
 
   @Option(
+      names = "--shard-threads",
+      paramLabel = "N",
+      description =
+          "Store: the event loops that write rows; 0 for the loop that holds the lease. Default: by processors and heap.")
+  @Nullable Integer shardThreadCount;
+
+  @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
       description =

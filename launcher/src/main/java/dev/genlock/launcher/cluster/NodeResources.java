@@ -121,6 +121,13 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
     return Math.clamp(getHeapBytes() / (64 * MIB), 1, Math.ceilDiv(3 * processorCount, 4));
   }
 
+  /** With fewer than three processors it returns 0, and the node loop owns the shards. */
+  public int getShardLoopCount() {
+    return processorCount < 3
+        ? 0
+        : Math.clamp(getHeapBytes() / (128 * MIB), 1, Math.min(processorCount / 2, 8));
+  }
+
   public long getTableMemoryBytes() {
     // Classes, code and prepared pages take about 245 MiB. Buffer limits follow the heap.
     long overheadBytes = Math.max(256 * MIB, 160 * MIB + getHeapBytes() / 6);

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +140,12 @@ public final class SimulatedDisk {
 
   /** Opens the disk for the process of {@code loop}, until that process stops. */
   public ShardDisk open(SimulatedLoop loop) {
-    Handle handle = new Handle(loop);
+    return open(loop, _ -> loop);
+  }
+
+  /** As {@link #open(SimulatedLoop)}, for shards that belong to other loops of that process. */
+  public ShardDisk open(SimulatedLoop loop, IntFunction<SimulatedLoop> getShardLoop) {
+    Handle handle = new Handle(loop, getShardLoop);
     newestHandle = handle;
     openRowFiles.clear();
     loop.process.addStopAction(handle::crash);
@@ -166,6 +172,7 @@ public final class SimulatedDisk {
 
   private final class Handle implements ShardDisk, SimulatedRowFiles.Device {
     private final SimulatedLoop loop;
+    private final IntFunction<SimulatedLoop> getShardLoop;
     private final SortedMap<Integer, ArrayDeque<Change>> unsyncedChanges = new TreeMap<>();
     private final Map<Integer, Writer> writers = new HashMap<>();
     private boolean failed;
@@ -174,9 +181,11 @@ public final class SimulatedDisk {
     /** For each shard that a purge waits for, the last index that must leave its log. */
     private final Map<Integer, Long> purgeIndexes = new HashMap<>();
 
-    private @Nullable Runnable onPurged;
+    /** The callbacks of the running purge, and of those that follow it. */
+    private final ArrayDeque<Runnable> purges = new ArrayDeque<>();
 
-    Handle(SimulatedLoop loop) {
+    Handle(SimulatedLoop loop, IntFunction<SimulatedLoop> getShardLoop) {
+      this.getShardLoop = getShardLoop;
       this.loop = loop;
     }
 
@@ -201,6 +210,9 @@ public final class SimulatedDisk {
     public void recover(RecoveryVisitor visitor) {
       shards.forEach(
           (shardId, shard) -> {
+            if (!visitor.includesShard(shardId)) {
+              return;
+            }
             Checkpoint checkpoint = shard.checkpoint;
             if (checkpoint != null) {
               scheduler.incrementCounter("disk.checkpoint_recovered");
@@ -252,7 +264,7 @@ public final class SimulatedDisk {
               entries.add(entry);
               remainingBytes -= entry.length;
             }
-            runCallback(() -> onRead.accept(entries));
+            runCallback(shardId, () -> onRead.accept(entries));
           });
     }
 
@@ -290,7 +302,14 @@ public final class SimulatedDisk {
     public void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {}
 
     @Override
-    public void purge(Runnable newOnPurged) {
+    public void purge(Runnable onPurged) {
+      purges.add(onPurged);
+      if (purges.size() == 1) {
+        startPurge();
+      }
+    }
+
+    private void startPurge() {
       Set<Integer> shardIds = new TreeSet<>(shards.keySet());
       shardIds.addAll(unsyncedChanges.keySet());
       for (int shardId : shardIds) {
@@ -298,7 +317,7 @@ public final class SimulatedDisk {
         Runnable recordIndex = () -> purgeIndexes.put(shardId, getShard(shardId).getLastIndex());
         submitChange(WriteFault.Kind.DELETION, shardId, new Change(recordIndex, () -> {}));
       }
-      onPurged = newOnPurged;
+
       checkPurge();
     }
 
@@ -309,10 +328,12 @@ public final class SimulatedDisk {
               last ->
                   last.getValue() < Long.MAX_VALUE
                       && getShard(last.getKey()).entries.floorKey(last.getValue()) == null);
-      if (onPurged != null && purgeIndexes.isEmpty()) {
+      if (!purges.isEmpty() && purgeIndexes.isEmpty()) {
         scheduler.incrementCounter("disk.purged");
-        loop.execute(onPurged);
-        onPurged = null;
+        loop.execute(purges.remove());
+        if (!purges.isEmpty()) {
+          startPurge();
+        }
       }
     }
 
@@ -349,9 +370,9 @@ public final class SimulatedDisk {
       return !torn;
     }
 
-    private void runCallback(Runnable callback) {
+    private void runCallback(int shardId, Runnable callback) {
       if (!failed) {
-        loop.execute(callback);
+        getShardLoop.apply(shardId).execute(callback);
       }
     }
 
@@ -367,7 +388,7 @@ public final class SimulatedDisk {
             Change oldest = failed ? null : queue.poll();
             if (oldest != null) {
               oldest.persist.run();
-              loop.execute(oldest.onDurable);
+              getShardLoop.apply(shardId).execute(oldest.onDurable);
               checkPurge();
             }
           });
@@ -401,7 +422,7 @@ public final class SimulatedDisk {
           unsyncedBytes += chunk.length;
           boolean syncs = syncsEachChunk || unsyncedBytes >= CHECKPOINT_SYNC_BYTES;
           unsyncedBytes = syncs ? 0 : unsyncedBytes;
-          scheduler.schedule(syncs ? drawDelayNanos() : 0, () -> runCallback(onWritten));
+          scheduler.schedule(syncs ? drawDelayNanos() : 0, () -> runCallback(shardId, onWritten));
         }
       }
 

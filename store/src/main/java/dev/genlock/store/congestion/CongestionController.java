@@ -66,7 +66,7 @@ public final class CongestionController {
     entryLimit = EntryLimit.createInitial(intervalStartNanos);
     replyLimit = ReplyLimit.createInitial(intervalStartNanos);
     copyLimit = new EntryLimit(0, entryLimit.reductionNanos());
-    copyBudget = links.copyBudget;
+    copyBudget = links.getCopyBudget();
     probe = new DelayProbe(loop, links);
     replyBudget = new ReplyBudget(loop);
     entryBudget = new EntryBudget(limits, entryLimit.fraction());

@@ -4,12 +4,12 @@ import dev.genlock.store.state.BatchLimits;
 
 /**
  * The size of the log entries of this node's primaries. A shard has one uncommitted entry, so this
- * is the congestion window of replication.
+ * is the congestion window of replication. Thread-safe.
  */
 public final class EntryBudget {
   private final BatchLimits maxLimits;
-  private BatchLimits limits;
-  private boolean wasFilled;
+  private volatile BatchLimits limits;
+  private volatile boolean wasFilled;
 
   EntryBudget(BatchLimits maxLimits, double fraction) {
     this.maxLimits = maxLimits;
@@ -22,7 +22,9 @@ public final class EntryBudget {
 
   /** Notes an entry that was computed from {@code inputBytes} of source rows. */
   public void recordEntry(int inputBytes) {
-    wasFilled |= inputBytes >= limits.writeBytes() / 2;
+    if (inputBytes >= limits.writeBytes() / 2) {
+      wasFilled = true;
+    }
   }
 
   boolean wasFilled() {

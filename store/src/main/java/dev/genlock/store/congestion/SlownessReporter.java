@@ -8,7 +8,7 @@ import dev.genlock.store.lease.SavedLayout;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.ReplicaContext;
-import dev.genlock.store.replication.ReplicaSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ public final class SlownessReporter {
 
   private final EventLoop loop;
   private final RegistrySession session;
-  private final ReplicaSet replicas;
+
   private final PeerLinks links;
   private final SlownessDetector detector = new SlownessDetector();
   private final SlowLinkDetector linkDetector = new SlowLinkDetector();
@@ -35,14 +35,14 @@ public final class SlownessReporter {
   private long tickCount;
   private long lastTickNanos;
   private long loopDelayNanos;
+  private long minSyncNanos = SlownessDetector.NO_SAMPLE;
   private long savedLayoutEpoch;
   private long layoutWaitNanos;
 
-  public SlownessReporter(
-      EventLoop loop, RegistrySession session, ReplicaSet replicas, PeerLinks links) {
+  public SlownessReporter(EventLoop loop, RegistrySession session, PeerLinks links) {
     this.loop = loop;
     this.session = session;
-    this.replicas = replicas;
+
     this.links = links;
     lastTickNanos = loop.getNanoTime();
   }
@@ -52,8 +52,17 @@ public final class SlownessReporter {
     linkDetector.recordRoundTrip(nodeId, roundTripNanos);
   }
 
-  /** Must be called every {@link ReplicaContext#TICK_NANOS}. */
-  public void tick() {
+  public void recordReport(LoopReport report) {
+    minSyncNanos = Math.min(minSyncNanos, report.minSyncNanos());
+  }
+
+  /** Records that a shard loop has been {@code delayNanos} late with a tick. */
+  public void recordLoopDelay(long delayNanos) {
+    loopDelayNanos = Math.max(loopDelayNanos, delayNanos);
+  }
+
+  /** Must be called every {@link ReplicaContext#TICK_NANOS}, with each shard loop's last report. */
+  public void tick(List<LoopReport> reports) {
     long nowNanos = loop.getNanoTime();
     loopDelayNanos = Math.max(loopDelayNanos, nowNanos - lastTickNanos - ReplicaContext.TICK_NANOS);
     SavedLayout layout = session.getSavedLayout();
@@ -66,7 +75,10 @@ public final class SlownessReporter {
     String selfId = session.getSelf().nodeId();
     if (++tickCount % TICKS_PER_INTERVAL == 0) {
       delayNanosByCause =
-          detector.endInterval(takeSyncNanos(), loopDelayNanos, replicas.hasJoiner());
+          detector.endInterval(
+              takeSyncNanos(reports),
+              loopDelayNanos,
+              reports.stream().anyMatch(LoopReport::hasJoiner));
       loopDelayNanos = 0;
       delayNanosByCause.forEach(
           (cause, nanos) -> session.send(new NodeMessage.SlowNode(selfId, cause, nanos / 1000)));
@@ -81,8 +93,16 @@ public final class SlownessReporter {
   }
 
   /** A primary appends nothing while it waits for the layout, so that wait counts as a sync. */
-  private long takeSyncNanos() {
-    long syncNanos = replicas.takeMinSyncNanos();
+  private long takeSyncNanos(List<LoopReport> reports) {
+    long syncNanos =
+        minSyncNanos != SlownessDetector.NO_SAMPLE
+            ? minSyncNanos
+            : reports.stream()
+                .mapToLong(LoopReport::maxUnsyncedNanos)
+                .filter(nanos -> nanos > ReplicaContext.TICK_NANOS)
+                .max()
+                .orElse(SlownessDetector.NO_SAMPLE);
+    minSyncNanos = SlownessDetector.NO_SAMPLE;
     if (layoutWaitNanos <= 2 * ReplicaContext.TICK_NANOS) {
       return syncNanos;
     }

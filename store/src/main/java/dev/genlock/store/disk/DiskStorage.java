@@ -19,15 +19,17 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ShardDisk} in a directory: one log for all shards, and a checkpoint file for each.
  *
  * <p>Every change, including a finished checkpoint and a deletion, is a record in the log, so the
- * log alone orders them. The event loop assigns each record its position and updates the {@link
- * LogIndex} at once; a file is deleted only after the record that made it unused is durable. Each
- * segment starts by naming every current checkpoint, so earlier segments can be deleted.
+ * log alone orders them. The caller assigns each record its position and updates the {@link
+ * LogIndex} at once, under a lock that covers no I/O and no callback; a file is deleted only after
+ * the record that made it unused is durable. Each segment starts by naming every current
+ * checkpoint, so earlier segments can be deleted.
  *
  * <p>Four threads do the I/O: for the log, for checkpoints, for reads and segment deletion, and for
  * syncing the {@link LogBounds}. The first failure on any of them is final.
@@ -57,6 +59,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   private final ByteBuffer checkpointBuffer = RecordFileWriter.allocateBuffer();
   private final Map<Integer, PendingCheckpoint> pendingCheckpoints = new HashMap<>();
   private final AtomicBoolean failed = new AtomicBoolean();
+  private volatile IntFunction<EventLoop> getShardLoop;
   private volatile boolean closed;
   private boolean recovered;
   private long segmentPreambleWeight;
@@ -65,8 +68,16 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   /** The position at which the newest purge began. */
   private long purgePosition;
 
-  /** Set while a purge waits for the log to start at {@link #purgePosition}. */
-  private @Nullable Runnable onPurged;
+  /** The purges that wait for the log to start at {@link #purgePosition}. */
+  private final List<Runnable> purgeCallbacks = new ArrayList<>();
+
+  /** A callback that must run on {@code loop}. Any other runs on the loop of {@link #open}. */
+  private record LoopCallback(EventLoop loop, Runnable callback) implements Runnable {
+    @Override
+    public void run() {
+      callback.run();
+    }
+  }
 
   private DiskStorage(
       DirectoryLock lock,
@@ -80,6 +91,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     this.directory = directory;
     this.bounds = bounds;
     this.loop = loop;
+    getShardLoop = _ -> loop;
     this.onFailure = onFailure;
     this.segmentWeight = segmentWeight;
     this.minLogWeight = minLogWeight;
@@ -139,6 +151,11 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     }
   }
 
+  /** Gives each shard a loop other than that of {@link #open}. Call it before {@link #recover}. */
+  public void setShardLoops(IntFunction<EventLoop> newGetShardLoop) {
+    getShardLoop = newGetShardLoop;
+  }
+
   @Override
   public String getDiskId() {
     return directory.getDiskId();
@@ -169,7 +186,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   /** Returns the size of the log and the current checkpoints. */
-  public long getUsedBytes() {
+  public synchronized long getUsedBytes() {
     return index.getEndPosition() - index.getStartPosition() + index.getCheckpointBytes();
   }
 
@@ -179,12 +196,21 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
    * @throws DiskException if a file is damaged; discard what the visitor has received
    */
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
   public void recover(RecoveryVisitor visitor) {
-    if (recovered) {
-      throw new IllegalStateException("recover was already called");
+    StateReplayer replayer;
+    synchronized (this) {
+      replayer = new StateReplayer(directory, index, visitor);
     }
-    new StateReplayer(directory, index, visitor).replayState();
+    replayer.replayState();
+    startLog();
+  }
+
+  /** The first loop to recover starts the log. It deletes no segment that another still replays. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
+  private synchronized void startLog() {
+    if (recovered) {
+      return;
+    }
     recovered = true;
     log.start();
     boundsThread.scheduleWithFixedDelay(
@@ -193,7 +219,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public void append(int shardId, long entryIndex, byte[] entry, Runnable onDurable) {
+  public synchronized void append(int shardId, long entryIndex, byte[] entry, Runnable onDurable) {
     PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
     ShardLog shard = getShardOrEmpty(shardId);
     if (checkpoint != null
@@ -209,11 +235,11 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
               .formatted(entryIndex, shardId, shard.getFirstIndex(), shard.getNextIndex()));
     }
     submitRecord(new DiskRecord(RecordType.ENTRY, shardId, entryIndex, entry));
-    log.notifyWhenDurable(onDurable);
+    log.notifyWhenDurable(bindToShard(shardId, onDurable));
   }
 
   @Override
-  public void readEntries(
+  public synchronized void readEntries(
       int shardId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<byte[]>> onRead) {
     ShardLog shard = getShardOrEmpty(shardId);
     long count = Math.min(lastIndex, shard.getNextIndex() - 1) - firstIndex + 1;
@@ -224,14 +250,15 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     Runnable read =
         () -> {
           var entries = EntryReader.readEntries(directory, segmentPositions, positions, maxBytes);
-          runCallback(() -> onRead.accept(entries));
+          runCallback(bindToShard(shardId, () -> onRead.accept(entries)));
         };
     // A later deletion of these segments takes the same path, and so runs after the read.
     log.notifyWhenDurable(() -> runInBackground(readThread, read));
   }
 
   @Override
-  public CheckpointWriter beginCheckpoint(int shardId, long checkpointIndex, byte[] header) {
+  public synchronized CheckpointWriter beginCheckpoint(
+      int shardId, long checkpointIndex, byte[] header) {
     if (pendingCheckpoints.containsKey(shardId)) {
       throw new IllegalStateException("shard " + shardId + " has a checkpoint in progress");
     }
@@ -248,7 +275,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public List<Integer> listShardsToCheckpoint() {
+  public synchronized List<Integer> listShardsToCheckpoint() {
     long duePosition =
         Math.max(purgePosition, index.findLimitPosition(index.getWeightLimit(minLogWeight)));
     return index.listShardsBefore(duePosition).stream()
@@ -257,13 +284,13 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public List<Integer> listOverdueShards() {
+  public synchronized List<Integer> listOverdueShards() {
     return index.listShardsBefore(
         index.findLimitPosition(index.getWeightLimit(minLogWeight) * 3 / 2));
   }
 
   @Override
-  public void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {
+  public synchronized void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {
     ShardLog shard = getShardOrEmpty(shardId);
     if (firstIndex != shard.getFirstIndex()
         || firstIndex + entries.size() != shard.getNextIndex()) {
@@ -282,14 +309,14 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public void purge(Runnable newOnPurged) {
+  public synchronized void purge(Runnable newOnPurged) {
     purgePosition = index.getEndPosition();
-    onPurged = newOnPurged;
+    purgeCallbacks.add(newOnPurged);
     startSegment();
   }
 
   @Override
-  public void deleteShard(int shardId, Runnable onDurable) {
+  public synchronized void deleteShard(int shardId, Runnable onDurable) {
     PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
     if (checkpoint != null) {
       checkpoint.discard();
@@ -297,7 +324,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     if (index.findShard(shardId) != null) {
       replaceCheckpoint(new DiskRecord(RecordType.DELETE, shardId, 0, new byte[0]));
     }
-    log.notifyWhenDurable(onDurable);
+    log.notifyWhenDurable(bindToShard(shardId, onDurable));
   }
 
   /**
@@ -323,7 +350,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     }
   }
 
-  private ShardLog getShardOrEmpty(int shardId) {
+  private synchronized ShardLog getShardOrEmpty(int shardId) {
     if (!recovered) {
       throw new IllegalStateException("recover must be called first");
     }
@@ -339,7 +366,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     log.appendRecord(record);
   }
 
-  private void startSegment() {
+  private synchronized void startSegment() {
     index.addSegment(index.getEndPosition());
     log.startSegment(index.getEndPosition());
     for (Map.Entry<Integer, ShardLog> shard : index.getShards().entrySet()) {
@@ -382,9 +409,10 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
           spares.deleteSurplus(spareLimit);
         };
     log.notifyWhenDurable(() -> runInBackground(readThread, deletion));
-    if (onPurged != null && startPosition >= purgePosition) {
-      finishPurge(onPurged);
-      onPurged = null;
+    if (!purgeCallbacks.isEmpty() && startPosition >= purgePosition) {
+      List<Runnable> callbacks = List.copyOf(purgeCallbacks);
+      purgeCallbacks.clear();
+      finishPurge(() -> callbacks.forEach(Runnable::run));
     }
   }
 
@@ -444,9 +472,18 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     runCallbacks(List.of(callback));
   }
 
+  private Runnable bindToShard(int shardId, Runnable callback) {
+    return new LoopCallback(getShardLoop.apply(shardId), callback);
+  }
+
   private void runCallbacks(List<Runnable> callbacks) {
+    Map<EventLoop, List<Runnable>> callbacksByLoop = new HashMap<>();
+    for (Runnable callback : callbacks) {
+      EventLoop target = callback instanceof LoopCallback bound ? bound.loop : loop;
+      callbacksByLoop.computeIfAbsent(target, _ -> new ArrayList<>()).add(callback);
+    }
     if (!closed) {
-      loop.execute(() -> runOnLoop(callbacks));
+      callbacksByLoop.forEach((target, batch) -> target.execute(() -> runOnLoop(batch)));
     }
   }
 
@@ -527,33 +564,41 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     }
 
     private void commit(Checkpoint checkpoint, Runnable onDurable) {
-      pendingCheckpoints.remove(shardId);
-      replaceCheckpoint(checkpoint.toRecord(shardId));
+      synchronized (DiskStorage.this) {
+        pendingCheckpoints.remove(shardId);
+        replaceCheckpoint(checkpoint.toRecord(shardId));
+      }
       ShardLog shard = getShardOrEmpty(shardId);
       log.notifyWhenDurable(
-          () -> {
-            // A shard that was deleted meanwhile has another ShardLog.
-            if (getShardOrEmpty(shardId).equals(shard)) {
-              onDurable.run();
-            }
-          });
+          bindToShard(
+              shardId,
+              () -> {
+                // A shard that was deleted meanwhile has another ShardLog.
+                if (getShardOrEmpty(shardId).equals(shard)) {
+                  onDurable.run();
+                }
+              }));
       deferredAppends.forEach(Runnable::run);
     }
 
     private void discard() {
       writable = false;
       discarded = true;
-      pendingCheckpoints.remove(shardId);
+      synchronized (DiskStorage.this) {
+        pendingCheckpoints.remove(shardId);
+      }
       runInBackground(checkpointThread, file::deleteFile);
     }
 
     private void runUnlessDiscarded(Runnable callback) {
       runCallback(
-          () -> {
-            if (!discarded) {
-              callback.run();
-            }
-          });
+          bindToShard(
+              shardId,
+              () -> {
+                if (!discarded) {
+                  callback.run();
+                }
+              }));
     }
 
     private void checkWritable() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +57,13 @@ final class LogIndex {
     return segments.stream().map(segment -> segment.startPosition).toList();
   }
 
-  /** Returns the position of every entry that a shard still needs, ascending. */
-  long[] listEntryPositions() {
-    return shards.values().stream().flatMapToLong(ShardLog::streamPositions).sorted().toArray();
+  /** Returns the position of every entry that an included shard still needs, ascending. */
+  long[] listEntryPositions(IntPredicate includesShard) {
+    return shards.entrySet().stream()
+        .filter(shard -> includesShard.test(shard.getKey()))
+        .flatMapToLong(shard -> shard.getValue().streamPositions())
+        .sorted()
+        .toArray();
   }
 
   void addSegment(long startPosition) {

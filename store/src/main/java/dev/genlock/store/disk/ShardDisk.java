@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * The durable state of all voter replicas on one node: for each shard, one checkpoint and the log
  * entries after it. Entries, headers and chunks are opaque and never modified by either side.
  *
- * <p>All methods are called on the node's event loop and only {@link #recover} and {@link
- * #saveClusterId} block. Callbacks run on the same loop, never inline. Changes to one shard's log
- * become durable, and report it, in submission order, so a crash keeps a prefix of them. After an
- * I/O error no further callback runs, and the owner of the disk is told.
+ * <p>It is thread-safe, and only {@link #recover} and {@link #saveClusterId} block. Each shard
+ * belongs to one loop, which makes its calls and runs its callbacks, never inline. Changes to one
+ * shard's log become durable, and report it, in submission order, so a crash keeps a prefix of
+ * them. After an I/O error no further callback runs, and the owner of the disk is told.
  */
 public interface ShardDisk {
   /** Returns the random id that was assigned when the directory was created. */
@@ -23,9 +23,9 @@ public interface ShardDisk {
   void saveClusterId(String clusterId);
 
   /**
-   * Replays everything, once, before any other change. For each shard it gives the checkpoint, if
-   * there is one, and then the surviving entries after it in index order. Calls for different
-   * shards may interleave.
+   * Replays the shards that {@code visitor} includes, once, before any change of them. For each
+   * shard it gives the checkpoint, if there is one, and then the surviving entries after it in
+   * index order. Calls for different shards may interleave.
    */
   void recover(RecoveryVisitor visitor);
 
@@ -63,7 +63,7 @@ public interface ShardDisk {
    * Removes the bytes of every entry appended before this call, of the checkpoints that precede
    * such an entry, and of all data that was deleted, replaced or quarantined before it. Meanwhile
    * {@link #listShardsToCheckpoint} returns the shards that have such entries, and the purge ends
-   * only once checkpoints have replaced them. The previous purge must have ended.
+   * only once checkpoints have replaced them. {@code onPurged} runs on the node loop.
    */
   void purge(Runnable onPurged);
 
@@ -92,6 +92,10 @@ public interface ShardDisk {
 
   /** Receives the recovered state. */
   interface RecoveryVisitor {
+    default boolean includesShard(int shardId) {
+      return true;
+    }
+
     void onCheckpoint(int shardId, long index, byte[] header);
 
     void onChunk(int shardId, byte[] chunk);

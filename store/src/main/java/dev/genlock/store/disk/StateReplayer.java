@@ -3,6 +3,8 @@ package dev.genlock.store.disk;
 import dev.genlock.store.disk.ShardDisk.RecoveryVisitor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
@@ -15,7 +17,9 @@ final class StateReplayer {
   private static final int BATCH_BYTES = 1 << 20;
 
   private final DataDirectory directory;
-  private final LogIndex index;
+  private final Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
+  private final List<Long> segmentPositions;
+  private final long[] entryPositions;
   private final RecoveryVisitor visitor;
 
   /** Calls of the visitor, followed by an empty list. */
@@ -26,7 +30,16 @@ final class StateReplayer {
 
   StateReplayer(DataDirectory directory, LogIndex index, RecoveryVisitor visitor) {
     this.directory = directory;
-    this.index = index;
+    index
+        .getShards()
+        .forEach(
+            (shardId, shard) -> {
+              if (visitor.includesShard(shardId) && shard.getCheckpoint() != null) {
+                checkpoints.put(shardId, shard.getCheckpoint());
+              }
+            });
+    segmentPositions = index.listSegmentPositions();
+    entryPositions = index.listEntryPositions(visitor::includesShard);
     this.visitor = visitor;
   }
 
@@ -46,11 +59,11 @@ final class StateReplayer {
 
   private void readFiles() {
     try {
-      index.getShards().forEach(this::readCheckpoint);
+      checkpoints.forEach(this::readCheckpoint);
       EntryReader.visitEntries(
           directory,
-          index.listSegmentPositions(),
-          index.listEntryPositions(),
+          segmentPositions,
+          entryPositions,
           entry -> {
             addCall(entry, () -> visitor.onEntry(entry.shardId(), entry.index(), entry.payload()));
             return true;
@@ -72,11 +85,7 @@ final class StateReplayer {
     }
   }
 
-  private void readCheckpoint(int shardId, ShardLog shard) {
-    Checkpoint checkpoint = shard.getCheckpoint();
-    if (checkpoint == null) {
-      return;
-    }
+  private void readCheckpoint(int shardId, Checkpoint checkpoint) {
     try (var reader = new RecordFileReader(directory.getCheckpoint(checkpoint.fileId()))) {
       DiskRecord header = reader.readRecord(0);
       if (header.shardId() != shardId || header.index() != checkpoint.index()) {

@@ -4,7 +4,6 @@ import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
 import dev.genlock.protocol.transport.Batches;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** Spreads the reports of completed backfills over as many lease requests as they need. */
 public final class BackfillReportQueue {
@@ -12,10 +11,14 @@ public final class BackfillReportQueue {
 
   private final ArrayDeque<CompletedBackfill> reports = new ArrayDeque<>();
 
-  /** Returns the reports of one request. {@code collectReports} is called once all were sent. */
-  public List<CompletedBackfill> takeBatch(Supplier<List<CompletedBackfill>> collectReports) {
+  public void addReports(List<CompletedBackfill> newReports) {
+    reports.addAll(newReports);
+  }
+
+  /** Returns the reports of one request. {@code requestReports} runs once all were sent. */
+  public List<CompletedBackfill> takeBatch(Runnable requestReports) {
     if (reports.isEmpty()) {
-      reports.addAll(collectReports.get());
+      requestReports.run();
     }
     return Batches.takeBatch(reports, CompletedBackfill::getWeight, MAX_WEIGHT_PER_REQUEST);
   }

@@ -4,10 +4,12 @@ import dev.genlock.core.image.Address;
 import dev.genlock.protocol.control.NodeMessage.ClockQuery;
 import dev.genlock.protocol.control.RegistryMessage.ClockReply;
 import dev.genlock.protocol.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -39,6 +41,7 @@ public final class ReferenceClocks {
   private final IntSupplier nodeCount;
   private final List<Source> sources;
   private final Map<Long, Reference> referencesById = new HashMap<>();
+  private final List<BiConsumer<Address, ClockReply>> mirrors = new ArrayList<>();
   private Consumer<ReferenceInterval> listener = _ -> {};
   private boolean isQuerying;
   private long lastUseNanos;
@@ -93,6 +96,21 @@ public final class ReferenceClocks {
     sources = addresses.stream().map(Source::new).toList();
   }
 
+  /** Returns clocks for {@code otherLoop} that query through these, or these for their own loop. */
+  ReferenceClocks createMirror(EventLoop otherLoop, Executor toOriginal, Executor toMirror) {
+    if (otherLoop.equals(loop)) {
+      return this;
+    }
+    ReferenceClocks mirror =
+        new ReferenceClocks(
+            otherLoop,
+            sources.stream().map(source -> source.address).toList(),
+            (address, query) -> toOriginal.execute(() -> sender.accept(address, query)),
+            nodeCount);
+    mirrors.add((address, reply) -> toMirror.execute(() -> mirror.handleReply(address, reply)));
+    return mirror;
+  }
+
   /** {@code newListener} receives each interval that a reply has updated. */
   public void setListener(Consumer<ReferenceInterval> newListener) {
     listener = newListener;
@@ -130,6 +148,10 @@ public final class ReferenceClocks {
   }
 
   void handleReply(Address address, ClockReply reply) {
+    mirrors.forEach(mirror -> mirror.accept(address, reply));
+    if (!isQuerying) {
+      return;
+    }
     Reference reference = referencesById.computeIfAbsent(reply.referenceId(), Reference::new);
     for (Source source : sources) {
       if (source.address.equals(address)) {

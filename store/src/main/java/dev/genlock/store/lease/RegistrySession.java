@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * and relays administrative calls. The image advances only together with a lease on it. While the
  * registry is late, the {@link DelegateSession} supplies both.
  */
-public final class RegistrySession {
+public final class RegistrySession implements NodeSession {
   private static final long MIN_REQUEST_INTERVAL_NANOS = 10_000_000;
   private static final long RETRY_NANOS = 50_000_000;
 
@@ -194,6 +194,7 @@ public final class RegistrySession {
     }
   }
 
+  @Override
   public ClusterImage getImage() {
     return image;
   }
@@ -208,35 +209,42 @@ public final class RegistrySession {
     return position;
   }
 
+  @Override
   public SavedLayout getSavedLayout() {
     return savedLayout;
   }
 
+  @Override
   public Lease getLease() {
     return lease;
   }
 
+  @Override
   public ReferenceClocks getReferenceClocks() {
     return referenceClocks;
   }
 
+  @Override
   public boolean hasLease() {
     return lease.isValid(loop.getLeaseNanoTime());
   }
 
+  @Override
   public long getClusterTimeMicros() {
     return lease.getClusterTimeMicros(loop.getNanoTime());
   }
 
-  /** Returns this process. Its incarnation is 0 until it is registered. */
+  @Override
   public Roster.Reader getSelf() {
     return self;
   }
 
+  @Override
   public String getClusterId() {
     return clusterId;
   }
 
+  @Override
   public void send(NodeMessage message) {
     connections.send(message);
   }
@@ -247,23 +255,12 @@ public final class RegistrySession {
         connection, MessageCodec.decodeFrame(buffer, offset, length, NodeMessage.class));
   }
 
-  /** Sends the next lease request early. */
+  @Override
   public void renewSoon() {
     scheduleRequest(MIN_REQUEST_INTERVAL_NANOS);
   }
 
-  /**
-   * Passes true to {@code callback} once the image includes every change that was acknowledged
-   * before this call, or false after a timeout, which the lease can outlast.
-   */
-  public void runAfterRenewal(Consumer<Boolean> callback) {
-    runAfterRenewal(Long.MAX_VALUE, callback);
-  }
-
-  /**
-   * Also passes true as soon as the image reaches {@code sufficientEpoch}, which a grant in flight
-   * may do.
-   */
+  @Override
   public void runAfterRenewal(long sufficientEpoch, Consumer<Boolean> callback) {
     renewalWaiters.add(
         new RenewalWaiter(
@@ -271,7 +268,7 @@ public final class RegistrySession {
     renewSoon();
   }
 
-  /** Relays a request. {@code callback} receives the reply, or null if the outcome is unknown. */
+  @Override
   public void callAdmin(byte[] request, Consumer<byte @Nullable []> callback) {
     String manifestId = ManifestCache.findRequestedId(request);
     if (manifestId != null && isRegistryLate()) {

@@ -102,7 +102,7 @@ abstract class BackgroundTask {
     return !hasReadAllPages()
         && !lacksMemory
         && queue.getByteCount() < 2L * maxEntryBytes
-        && (costlyTasks.size() < MAX_COSTLY_TASK_COUNT
+        && (costlyTasks.size() * shard.node().loopCount < MAX_COSTLY_TASK_COUNT
             || costlyTasks.contains(this)
             || !isCostly());
   }

@@ -14,11 +14,11 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.EntryBudget;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.lease.ReferenceInterval;
-import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.Primary;
 import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ShardLinks;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.state.BatchLimits;
@@ -56,9 +56,9 @@ public final class Materializer {
   private static final long REPORT_INTERVAL_PER_BACKFILL_NANOS = 20_000;
 
   private final EventLoop loop;
-  private final RegistrySession session;
+  private final NodeSession session;
   private final ReplicaSet replicas;
-  private final PeerLinks links;
+  private final ShardLinks links;
   private final BatchLimits limits;
   private final EntryBudget entryBudget;
   private final GenerationIndex generations;
@@ -74,14 +74,15 @@ public final class Materializer {
 
   public Materializer(
       EventLoop loop,
-      RegistrySession session,
+      NodeSession session,
       ReplicaSet replicas,
-      PeerLinks links,
+      ShardLinks links,
       TransformCompiler compiler,
       WorkerPool workers,
       BatchLimits limits,
       EntryBudget entryBudget,
-      MemoryGuard memory) {
+      MemoryGuard memory,
+      int loopCount) {
     this.loop = loop;
     this.session = session;
     this.replicas = replicas;
@@ -98,7 +99,8 @@ public final class Materializer {
             memory,
             session::hasLease,
             micros -> session.getLease().limitRemovalTimeMicros(micros));
-    summaries = new ReplicaSummaries(loop, replicas, generations);
+    node.loopCount = loopCount;
+    summaries = new ReplicaSummaries(loop, replicas, generations, loopCount);
     reporter = new WorkReporter(session, replicas, node);
     rounds =
         new RoundScheduler(
@@ -106,7 +108,7 @@ public final class Materializer {
             limits.writeBytes(),
             links::getRoundPlan,
             this::getSharedTimeNanos,
-            links::takeDirectPeerCount,
+            () -> loopCount * links.takeDirectPeerCount(),
             this::runRound);
     nextReportNanos = loop.getNanoTime();
     earliestReportNanos = nextReportNanos;
@@ -275,7 +277,10 @@ public final class Materializer {
       }
     }
     long intervalNanos =
-        REPORT_INTERVAL_PER_BACKFILL_NANOS * completed.size() * session.getImage().nodes().size();
+        REPORT_INTERVAL_PER_BACKFILL_NANOS
+            * node.loopCount
+            * completed.size()
+            * session.getImage().nodes().size();
     // The jitter keeps the nodes from repeating their reports at the same time.
     earliestReportNanos = now + intervalNanos / 2 + loop.getRandom().nextLong(intervalNanos + 1);
     return completed;
@@ -323,7 +328,7 @@ public final class Materializer {
     }
     boolean isBulk = costlySourceId != 0 || write.kind == Write.Kind.SNAPSHOT;
     if (writer.producer.waiting.getByteCount(costlySourceId, write) > MAX_WAITING_BYTES_PER_QUEUE
-        || waitingBytes > (isBulk ? MAX_WAITING_BYTES / 2 : MAX_WAITING_BYTES)) {
+        || waitingBytes * node.loopCount > (isBulk ? MAX_WAITING_BYTES / 2 : MAX_WAITING_BYTES)) {
       return false;
     }
     writer.producer.waiting.add(costlySourceId, write);

@@ -62,11 +62,26 @@ public final class MemoryGuard {
     return new MemoryGuard(
         nodeId,
         () -> tables.getUsedBytes() - tables.getDuplicateBytes(),
-        () ->
-            tables.estimateReclaimableBytes()
-                - tables.getDuplicateBytes()
-                + backfillingBytes.getAsLong(),
+        () -> estimateReclaimableBytes(tables, backfillingBytes.getAsLong()),
         getSourceBytes,
+        limitBytes);
+  }
+
+  static long estimateReclaimableBytes(TableFactory tables, long backfillingBytes) {
+    return tables.estimateReclaimableBytes() - tables.getDuplicateBytes() + backfillingBytes;
+  }
+
+  /** Returns a guard that also counts the tables of the node's other shard loops. */
+  MemoryGuard addOtherLoops(
+      LongSupplier otherUsedBytes,
+      LongSupplier otherReclaimableBytes,
+      IntToLongFunction getOtherSourceBytes) {
+    return new MemoryGuard(
+        nodeId,
+        () -> usedBytes.getAsLong() + otherUsedBytes.getAsLong(),
+        () -> reclaimableBytes.getAsLong() + otherReclaimableBytes.getAsLong(),
+        sourceId ->
+            getSourceBytes.applyAsLong(sourceId) + getOtherSourceBytes.applyAsLong(sourceId),
         limitBytes);
   }
 

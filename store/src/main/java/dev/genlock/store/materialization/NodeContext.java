@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 
-/** What the shard writers of one node share. Only the protocol loop uses it. */
+/** What the shard writers of one shard loop share. Only that loop uses it. */
 final class NodeContext {
   private static final int ROWS_PER_CLOCK_READ = 16;
 
@@ -42,6 +42,9 @@ final class NodeContext {
 
   /** The factor by which long rounds raise the budgets of writes, sweeps and empty pages. */
   int entryScale = 1;
+
+  /** The shard loops of the node, which divide the limits on its heap. */
+  int loopCount = 1;
 
   /** The size of the uncommitted entries of this node's primaries. */
   long uncommittedBytes;
@@ -85,7 +88,7 @@ final class NodeContext {
    * enter an entry then, because one large row in each of many shards would exhaust it.
    */
   boolean allowsLargeEntries() {
-    return uncommittedBytes <= MAX_UNCOMMITTED_BYTES;
+    return uncommittedBytes * loopCount <= MAX_UNCOMMITTED_BYTES;
   }
 
   /** Returns an empty block for the expansion of one slice. */

@@ -21,13 +21,14 @@ final class ReplicaSummaries {
   private final GenerationIndex generations;
   private final SummaryMaintainer maintainer;
 
-  ReplicaSummaries(EventLoop loop, ReplicaSet replicas, GenerationIndex generations) {
+  ReplicaSummaries(
+      EventLoop loop, ReplicaSet replicas, GenerationIndex generations, int loopCount) {
     this.replicas = replicas;
     this.generations = generations;
     maintainer =
         new SummaryMaintainer(
             slice -> loop.schedule(SLICE_INTERVAL_NANOS, slice),
-            Runtime.getRuntime().maxMemory() / 4);
+            Runtime.getRuntime().maxMemory() / 4 / loopCount);
   }
 
   void update(long clusterTimeMicros) {

@@ -4,10 +4,10 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
-import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.replication.PeerLinks;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;
+import dev.genlock.store.replication.ShardLinks;
 import dev.genlock.store.state.BatchLimits;
 import java.util.random.RandomGenerator;
 
@@ -25,8 +25,8 @@ public final class ReshardParticipant {
   private static final int REPORT_INTERVAL_TICKS = 5;
 
   private final Materializer materializer;
-  private final RegistrySession session;
-  private final PeerLinks links;
+  private final NodeSession session;
+  private final ShardLinks links;
   private final RandomGenerator random;
   private final BatchLimits limits;
   private final ExportBacklog backlog = new ExportBacklog();
@@ -34,8 +34,8 @@ public final class ReshardParticipant {
 
   public ReshardParticipant(
       Materializer materializer,
-      RegistrySession session,
-      PeerLinks links,
+      NodeSession session,
+      ShardLinks links,
       RandomGenerator random,
       BatchLimits limits) {
     this.materializer = materializer;

@@ -4,10 +4,10 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.replication.PeerLinks;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.ReplicaContext;
+import dev.genlock.store.replication.ShardLinks;
 import dev.genlock.store.replication.SilenceDetector;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
@@ -45,8 +45,8 @@ final class ShardExporter {
 
   private final ShardState state;
   private final List<Integer> newShardIds;
-  private final RegistrySession session;
-  private final PeerLinks links;
+  private final NodeSession session;
+  private final ShardLinks links;
   private final RandomGenerator random;
   private final int chunkBytes;
   private final long windowChunkCount;
@@ -70,8 +70,8 @@ final class ShardExporter {
       ShardState state,
       int oldShardCount,
       List<Integer> newShardIds,
-      RegistrySession session,
-      PeerLinks links,
+      NodeSession session,
+      ShardLinks links,
       RandomGenerator random,
       int chunkBytes,
       ExportBacklog nodeBacklog) {
@@ -145,7 +145,7 @@ final class ShardExporter {
   void tick() {
     for (Destination destination : destinations.values()) {
       if (!destination.inFlight.isEmpty()
-          && !links.copyBudget.hasWaitingMessages()
+          && !links.getCopyBudget().hasWaitingMessages()
           && ++destination.silentTicks - destination.retriedTicks >= computeRetryTicks()) {
         destination.retriedTicks = destination.silentTicks;
         destination.inFlight.forEach(message -> submitImport(destination, message));
@@ -153,7 +153,7 @@ final class ShardExporter {
       if (destination.silentTicks > SilenceDetector.PROBE_DELAY_TICKS) {
         Roster roster = session.getImage().rosters().get(destination.inFlight.getFirst().shardId());
         if (roster != null) {
-          links.silence.awaitReply(roster.primary());
+          links.awaitReply(roster.primary());
         }
       }
     }
@@ -162,7 +162,7 @@ final class ShardExporter {
 
   /** On a slow link, an import waits behind the others, which are sent and then replicated. */
   private long computeRetryTicks() {
-    long queueNanos = 2 * links.copyBudget.estimateSendNanos(nodeBacklog.byteCount);
+    long queueNanos = 2 * links.getCopyBudget().estimateSendNanos(nodeBacklog.byteCount);
     return Math.min(MAX_RETRY_TICKS, RETRY_TICKS + queueNanos / ReplicaContext.TICK_NANOS);
   }
 
@@ -177,7 +177,8 @@ final class ShardExporter {
   private void advance() {
     RowBlockWriter scannedRows = new RowBlockWriter(0);
     // An import becomes one log entry, so its size matters on the receiver's link too.
-    int blockBytes = scans.isEmpty() ? chunkBytes : links.copyBudget.limitMessageBytes(chunkBytes);
+    int blockBytes =
+        scans.isEmpty() ? chunkBytes : links.getCopyBudget().limitMessageBytes(chunkBytes);
     while (!scans.isEmpty()
         && nodeBacklog.allowsScans()
         && scannedRows.size() < blockBytes
@@ -239,14 +240,16 @@ final class ShardExporter {
 
   private void submitImport(Destination destination, Import message) {
 
-    links.copyBudget.submit(
-        () -> {
-          if (!destination.inFlight.contains(message)) {
-            return 0;
-          }
-          send(message);
-          return message.rows().length;
-        });
+    links
+        .getCopyBudget()
+        .submit(
+            () -> {
+              if (!destination.inFlight.contains(message)) {
+                return 0;
+              }
+              send(message);
+              return message.rows().length;
+            });
   }
 
   private void send(Import message) {

@@ -9,7 +9,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.WorkKind;
-import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardState;
@@ -34,7 +34,7 @@ final class WorkReporter {
    */
   private static final int MAX_BACKFILL_FAILURE_COUNT = 32;
 
-  private final RegistrySession session;
+  private final NodeSession session;
   private final ReplicaSet replicas;
   private final NodeContext node;
   private Set<Subject> reported = Set.of();
@@ -44,7 +44,7 @@ final class WorkReporter {
   /** What a report is about. {@code kind} is null for a shard's readiness. */
   private record Subject(@Nullable WorkKind kind, int id, long epoch, int shardId) {}
 
-  WorkReporter(RegistrySession session, ReplicaSet replicas, NodeContext node) {
+  WorkReporter(NodeSession session, ReplicaSet replicas, NodeContext node) {
     this.session = session;
     this.replicas = replicas;
     this.node = node;

@@ -10,7 +10,7 @@ import dev.genlock.core.row.Staleness;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.materialization.Materializer;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
@@ -37,7 +37,7 @@ final class CoverageSampler {
 
   private final long clusterTimeMicros;
   private final EventLoop loop;
-  private final RegistrySession session;
+  private final NodeSession session;
   private final Materializer materializer;
   private final RegistryMessage.StatusRequest request;
   private final IdentityHashMap<ShardView, Sample> samples = new IdentityHashMap<>();
@@ -53,7 +53,7 @@ final class CoverageSampler {
 
   CoverageSampler(
       EventLoop loop,
-      RegistrySession session,
+      NodeSession session,
       Materializer materializer,
       RegistryMessage.StatusRequest request) {
     this.loop = loop;

@@ -5,7 +5,7 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
-import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.NodeSession;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * would otherwise wait for its lease: it is a departing reader, or a reshard has switched.
  */
 final class EpochAcknowledger {
-  private final RegistrySession session;
+  private final NodeSession session;
 
   private @Nullable CompletableFuture<Boolean> departure;
 
-  EpochAcknowledger(RegistrySession session) {
+  EpochAcknowledger(NodeSession session) {
     this.session = session;
   }
 

@@ -6,7 +6,7 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.LogEntry;
@@ -40,7 +40,7 @@ final class GenerationComparator {
   private static final long UNUSED_TIMEOUT_MICROS = 60_000_000;
 
   private final EventLoop loop;
-  private final RegistrySession session;
+  private final NodeSession session;
   private final ReplicaSet replicas;
   private final PairComparison.Context context = new PairComparison.Context();
   private final Map<GenerationComparison, PairComparison> comparisons = new LinkedHashMap<>();
@@ -56,7 +56,7 @@ final class GenerationComparator {
   /** One term of a shard. Between two terms, a snapshot may fill the tables without an entry. */
   private record LedShard(long sequence, int keyspaceId, ShardState state, long term) {}
 
-  GenerationComparator(EventLoop loop, RegistrySession session, ReplicaSet replicas) {
+  GenerationComparator(EventLoop loop, NodeSession session, ReplicaSet replicas) {
     this.loop = loop;
     this.session = session;
     this.replicas = replicas;

@@ -11,6 +11,7 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link RowSample.Request} from the shards that this node leads. */
@@ -45,6 +46,17 @@ final class SourceSampler {
       storedKeyCount += table != null && table.contains(keyHash, key, 0, key.length) ? 1 : 0;
     }
     return new RowSample(DerivedColumns.removeColumns(rows), storedKeyCount);
+  }
+
+  /** Returns the largest of the loops' samples, with the stored keys of all, or null if none. */
+  static @Nullable RowSample mergeSamples(List<RowSample> samples) {
+    return samples.stream()
+        .reduce(
+            (first, second) ->
+                new RowSample(
+                    first.rows().length >= second.rows().length ? first.rows() : second.rows(),
+                    first.storedKeyCount() + second.storedKeyCount()))
+        .orElse(null);
   }
 
   private static @Nullable Table findTable(ReplicaSet replicas, int shardId, int sourceId) {

@@ -14,6 +14,7 @@ import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.ShardView;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sums the state of a node's replicas for the registry. */
+/** Sums the state of a shard loop's replicas for the registry. */
 final class StatusCollector {
 
   private final ClusterImage image;
@@ -38,10 +39,7 @@ final class StatusCollector {
     this.sampler = sampler;
   }
 
-  NodeStatus collect(
-      ReplicaSet replicas,
-      Map<Integer, GenerationComparison.Result> comparisons,
-      List<NodeStatus.RouteUse> routes) {
+  NodeStatus collect(ReplicaSet replicas, Map<Integer, GenerationComparison.Result> comparisons) {
     comparisons.forEach((id, result) -> addSource(NodeStatus.Source.createEmpty(id, result)));
     for (ShardReplica replica : replicas.getAll()) {
       ShardState state = replica.getState();
@@ -76,8 +74,31 @@ final class StatusCollector {
         shards,
         List.copyOf(sources.values()),
         List.copyOf(views.values()),
-        routes,
+        List.of(),
         replicas.getPurgedErasureEpoch());
+  }
+
+  /** Returns the status of a node whose loops have reported {@code parts}. */
+  static NodeStatus mergeStatuses(
+      List<NodeStatus> parts, ClusterImage image, List<NodeStatus.RouteUse> routes) {
+    Map<Integer, NodeStatus.Source> sources = new TreeMap<>();
+    Map<Integer, NodeStatus.View> views = new TreeMap<>();
+    for (NodeStatus part : parts) {
+      part.sources().forEach(report -> mergeSource(sources, report, image));
+      part.views().forEach(report -> views.merge(report.viewId(), report, NodeStatus.View::merge));
+    }
+    return new NodeStatus(
+        parts.stream().mapToLong(NodeStatus::epoch).min().orElseThrow(),
+        parts.stream()
+            .flatMap(part -> part.shards().stream())
+            .sorted(Comparator.comparingInt(NodeStatus.Shard::shardId))
+            .toList(),
+        List.copyOf(sources.values()),
+        List.copyOf(views.values()),
+        routes,
+        parts.stream().mapToLong(NodeStatus::purgedErasureEpoch).min().orElseThrow(),
+        SourceSampler.mergeSamples(
+            parts.stream().map(NodeStatus::sample).filter(Objects::nonNull).toList()));
   }
 
   private static long countRows(Collection<ShardTable> tables) {
@@ -113,6 +134,11 @@ final class StatusCollector {
   }
 
   private void addSource(NodeStatus.Source report) {
+    mergeSource(sources, report, image);
+  }
+
+  private static void mergeSource(
+      Map<Integer, NodeStatus.Source> sources, NodeStatus.Source report, ClusterImage image) {
     SourceGeneration source = image.sources().get(report.sourceId());
     if (source != null) {
       sources.merge(

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.RegistryPosition;
@@ -13,7 +14,6 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
-import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.congestion.CongestionController;
 import dev.genlock.store.congestion.SlownessReporter;
 import dev.genlock.store.disk.ShardDisk;
@@ -21,16 +21,13 @@ import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.lease.BackfillReportQueue;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.materialization.Materializer;
-import dev.genlock.store.materialization.MemoryGuard;
-import dev.genlock.store.materialization.ReshardParticipant;
+import dev.genlock.store.lease.SessionMirror;
+import dev.genlock.store.materialization.NodeMemory;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
-import dev.genlock.store.replication.ReplicaSet;
-import dev.genlock.store.replication.ReplicationMetrics;
 import dev.genlock.store.replication.RoundTrip;
 import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.serving.ProxiedConnection;
@@ -44,17 +41,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One incarnation of a store node. All of its state belongs to one protocol loop; only reads run on
- * other loops. The host supplies the clock, network, disk and memory, binds the two ports, and ends
- * the node by stopping its loops.
+ * One incarnation of a store node. The node loop owns the lease, the routes and the links to peers.
+ * Each shard loop owns the replicas of a {@link ShardGroup}, and reads run on further loops. The
+ * host supplies the clock, network, disk and memory, binds the two ports, and ends the node by
+ * stopping its loops.
  */
 public final class StoreNode {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
-  private static final int RECLAIM_STEPS_PER_TICK = 5;
 
   private final StoreNodeSettings settings;
   private final Host host;
@@ -62,23 +56,27 @@ public final class StoreNode {
   private final CongestionController congestion;
   private final SlownessReporter slowness;
   private final PeerLinks links;
-  private final ArchiveStore archives;
-  private final ReplicaSet replicas;
-  private final Materializer materializer;
-  private final ReshardParticipant resharding;
+  private final NodeMemory memory;
+  private final ShardGroups groups;
+
+  /** The session as clients see it: an image takes effect here once every group has followed it. */
+  private final SessionMirror servedSession;
+
   private final RequestProxy proxy;
   private final ClientService clients;
   private final BackfillReportQueue backfillReports = new BackfillReportQueue();
 
-  private final GenerationComparator generationComparator;
   private final EpochAcknowledger acknowledger;
 
   private Runnable onImage = () -> {};
-  private boolean hasCompiledFirstImage;
+  private boolean isCollectingBackfills;
 
   /**
    * The environment of a node.
    *
+   * @param loop the node loop
+   * @param disk runs the callbacks of each shard on the loop that {@link Handoff#getLoopIndex}
+   *     gives
    * @param imageDecoder decodes large images. Leases wait for it, so it must do nothing else.
    * @param onRejected told, on the loop, that the registry requires this process to stop
    */
@@ -87,14 +85,21 @@ public final class StoreNode {
       Executor imageDecoder,
       Network network,
       ShardDisk disk,
-      TableFactory tables,
-      RowFileIo rowFiles,
+      List<ShardLoop> shardLoops,
       TransformCompiler compiler,
-      WorkerPool workers,
       MeterRegistry meterRegistry,
       Consumer<String> onRejected) {}
 
-  /** Must be called on the protocol loop. */
+  /**
+   * The environment of one {@link ShardGroup}.
+   *
+   * @param loop may be the node loop, if the node has no other group
+   * @param tables shares its readers with those of the other groups
+   */
+  public record ShardLoop(
+      EventLoop loop, TableFactory tables, RowFileIo rowFiles, WorkerPool workers) {}
+
+  /** Must be called on the node loop. */
   public StoreNode(StoreNodeSettings settings, Host host) {
     this.settings = settings;
     this.host = host;
@@ -128,59 +133,33 @@ public final class StoreNode {
     congestion =
         new CongestionController(
             host.loop, settings.batchLimits(), session::getLease, links, host.meterRegistry);
-    archives =
-        new ArchiveStore(
-            host.loop, host.tables, host.rowFiles, settings.batchLimits().chunkBytes());
-    replicas =
-        new ReplicaSet(
-            new ReplicaContext(
-                host.loop,
-                host.disk,
-                host.tables,
-                archives,
-                links,
+    memory = new NodeMemory(settings.nodeId(), settings.memoryLimitBytes());
+    groups =
+        new ShardGroups(
+            new ShardGroup.Shared(
+                settings,
+                host,
                 session,
-                settings.batchLimits(),
-                settings.visibility(),
-                new ReplicationMetrics(host.meterRegistry)));
-    materializer =
-        new Materializer(
-            host.loop,
-            session,
-            replicas,
-            links,
-            host.compiler,
-            host.workers,
-            settings.batchLimits(),
-            congestion.entryBudget,
-            MemoryGuard.create(
-                settings.nodeId(),
-                host.tables,
-                replicas::getBackfillingTableBytes,
-                replicas::getSourceBytes,
-                settings.memoryLimitBytes()));
-    resharding =
-        new ReshardParticipant(
-            materializer, session, links, host.loop.getRandom(), settings.batchLimits());
-    slowness = new SlownessReporter(host.loop, session, replicas, links);
-
-    generationComparator = new GenerationComparator(host.loop, session, replicas);
-    acknowledger = new EpochAcknowledger(session);
+                links,
+                congestion.entryBudget,
+                memory,
+                new SharedCompiler(host.compiler)));
+    slowness = new SlownessReporter(host.loop, session, links);
+    servedSession = new SessionMirror(session, host.loop, Runnable::run, groups::runInOrder);
+    acknowledger = new EpochAcknowledger(servedSession);
     proxy = new RequestProxy(host.loop, session, links::send);
     clients =
         new ClientService(
             host.loop,
-            session,
-            replicas,
-            materializer,
-            host.tables,
-            settings.batchLimits(),
+            servedSession,
+            groups.listServices(),
+            host.shardLoops.getFirst().tables,
             congestion.replyBudget,
             proxy,
             host.meterRegistry);
   }
 
-  /** Loads the disk, which blocks, and then registers. Must be called on the protocol loop. */
+  /** Loads the disk on all shard loops, and then registers. Must be called on the node loop. */
   public void start() {
     start(RegistryPosition.NONE, () -> {});
   }
@@ -190,13 +169,18 @@ public final class StoreNode {
    * {@code beforeRegistration} runs after the disk is loaded, and may block.
    */
   public void start(RegistryPosition savedPosition, Runnable beforeRegistration) {
-    replicas.recover();
-    host.rowFiles.deleteOtherFiles(archives.getFiles().getFileIds());
-    archives.endRecovery();
-    beforeRegistration.run();
-    session.start(savedPosition);
-    congestion.start();
-    tick();
+    groups.recover(
+        () -> {
+          beforeRegistration.run();
+          session.start(savedPosition);
+          congestion.start();
+          tick();
+        });
+  }
+
+  /** Returns the memory of all tables. Thread-safe. */
+  public long getTableBytes() {
+    return memory.getUsedBytes();
   }
 
   public ClientService getClientService() {
@@ -208,30 +192,18 @@ public final class StoreNode {
     return clients.accept(connection);
   }
 
-  /** Returns the handler of a connection to the peer port, which belongs to the protocol loop. */
+  /** Returns the handler of a connection to the peer port, which belongs to the node loop. */
   public FrameHandler acceptPeer(Connection connection) {
     return new PeerPortHandler(connection, session, links.createHandler(connection));
   }
 
   private void handlePeerMessage(Roster.Reader sender, PeerMessage message) {
     switch (message) {
-      case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
-      case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
       case PeerMessage.ProxyRequest request ->
           ProxiedConnection.answerRequest(clients, links, sender, request.frame());
       case PeerMessage.ProxyReply reply -> proxy.handleReply(reply);
-      default -> {
-        if (hasCompiledFirstImage || isReader(message.shardId())) {
-          replicas.receive(sender, message);
-        }
-      }
+      default -> groups.deliverMessage(sender, message);
     }
-  }
-
-  /** A new shard's replicas are readers from its creation, so its commits wait for them. */
-  private boolean isReader(int shardId) {
-    Roster roster = session.getImage().rosters().get(shardId);
-    return roster != null && roster.readers().contains(session.getSelf());
   }
 
   /** Returns the newest lease. Thread-safe. */
@@ -249,14 +221,13 @@ public final class StoreNode {
     return session.getPosition();
   }
 
-  /** {@code listener} runs on the protocol loop before the node follows a new image. */
+  /** {@code listener} runs on the node loop before the node follows a new image. */
   public void setImageListener(Runnable listener) {
     onImage = listener;
   }
 
   /**
-   * {@code saver} saves the present image's layout, and then runs its argument on the protocol
-   * loop.
+   * {@code saver} saves the present image's layout, and then runs its argument on the node loop.
    */
   public void setLayoutSaver(Consumer<Runnable> saver) {
     session.getSavedLayout().setSaver(saver);
@@ -272,30 +243,32 @@ public final class StoreNode {
     return acknowledger.awaitDeparture();
   }
 
-  /**
-   * A new process ignores its peers, which repeat their messages, until it has compiled the
-   * transforms of its first image. Otherwise it would be made a primary that cannot write yet.
-   */
-  private void checkFirstCompilation() {
-    if (!hasCompiledFirstImage && session.getImage().epoch() > 0 && !materializer.isCompiling()) {
-      hasCompiledFirstImage = true;
-      LOG.info("compiled the transforms of epoch {}; joining shards", session.getImage().epoch());
-    }
-  }
-
   private void tick() {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
-    slowness.tick();
-    checkFirstCompilation();
-    replicas.tick();
-    materializer.tick();
-    resharding.tick();
+    slowness.tick(groups.listReports());
+    groups.tick(slowness);
+    groups.listReports().forEach(report -> report.awaitedIds().forEach(links.silence::awaitReply));
     proxy.tick();
     links.tick();
     links.silence.tick(session.getImage(), settings.nodeId());
-    for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
-      host.tables.reclaim();
+  }
+
+  /** The reports of a separate shard loop miss the present lease request, so another follows. */
+  private void collectCompletedBackfills() {
+    if (isCollectingBackfills) {
+      return;
     }
+    isCollectingBackfills = true;
+    groups.<List<CompletedBackfill>>queryAll(
+        (group, answer) -> answer.accept(group.collectCompletedBackfills()),
+        reportsByLoop -> {
+          isCollectingBackfills = false;
+          reportsByLoop.forEach(backfillReports::addReports);
+          boolean isInline = host.shardLoops.getFirst().loop.equals(host.loop);
+          if (!isInline && reportsByLoop.stream().anyMatch(reports -> !reports.isEmpty())) {
+            session.renewSoon();
+          }
+        });
   }
 
   private final class PeerListener implements PeerLinks.Listener {
@@ -335,14 +308,19 @@ public final class StoreNode {
       if (!deltas.isEmpty()) {
         onImage.run();
         links.updateImage(session.getImage(), deltas);
-        replicas.updateImage(session.getImage(), deltas);
-        materializer.updateImage(session.getImage(), deltas);
-        checkFirstCompilation();
       }
-      clients.updateLease(previous, deltas);
-      if (!deltas.isEmpty()) {
-        acknowledger.handleImage();
-      }
+      SessionMirror.State state = SessionMirror.State.copyFrom(session);
+      groups.updateLease(
+          state,
+          deltas,
+          !deltas.isEmpty() || clients.getView().awaitsRecovery(),
+          shards -> {
+            servedSession.update(state);
+            clients.updateLease(previous, deltas, shards);
+            if (!deltas.isEmpty()) {
+              acknowledger.handleImage();
+            }
+          });
     }
 
     private static boolean lengthensRetention(ClusterImage previous, ImageDelta delta) {
@@ -367,13 +345,14 @@ public final class StoreNode {
           settings.nodeId(),
           session.getSelf().incarnation(),
           session.getReceivedEpoch(),
-          host.tables.getUsedBytes(),
+          memory.getUsedBytes(),
           congestion.describeStalls(
               Stream.concat(
-                      replicas.getSuspects().stream(), links.silence.listSilentPeers().stream())
+                      groups.listReports().stream().flatMap(report -> report.suspectIds().stream()),
+                      links.silence.listSilentPeers().stream())
                   .distinct()
                   .toList()),
-          backfillReports.takeBatch(materializer::collectCompletedBackfills),
+          backfillReports.takeBatch(StoreNode.this::collectCompletedBackfills),
           urgent,
           session.getPosition().timelineId() == null ? null : session.getPosition());
     }
@@ -381,7 +360,7 @@ public final class StoreNode {
     @Override
     public void collectStatus(
         RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
-      generationComparator.recordArrival(request);
+      groups.runOnAll(group -> group.recordStatusRequest(request));
       collectSavedStatus(request, callback);
     }
 
@@ -406,20 +385,18 @@ public final class StoreNode {
 
     private void sampleStatus(
         RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
-      CoverageSampler sampler = new CoverageSampler(host.loop, session, materializer, request);
-      SamplingTasks tasks = new SamplingTasks(host.loop);
-      sampler.addSteps(tasks, replicas);
-
-      tasks.runSteps(
-          () -> {
-            List<NodeStatus.RouteUse> routes =
-                request.includeRoutes() ? clients.listRouteUse(request) : List.of();
-            callback.accept(
-                new StatusCollector(session.getImage(), request, sampler)
-                    .collect(replicas, generationComparator.compareGenerations(request), routes)
-                    .withSample(
-                        SourceSampler.takeSample(session.getImage(), replicas, request.sample())));
-          });
+      groups.<NodeStatus>queryAll(
+          (group, answer) -> group.sampleStatus(request, answer),
+          parts ->
+              groups.runInOrder(
+                  () ->
+                      callback.accept(
+                          StatusCollector.mergeStatuses(
+                              parts,
+                              session.getImage(),
+                              request.includeRoutes()
+                                  ? clients.listRouteUse(request)
+                                  : List.of()))));
     }
   }
 }

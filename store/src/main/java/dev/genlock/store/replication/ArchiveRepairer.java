@@ -77,16 +77,19 @@ final class ArchiveRepairer {
       return;
     }
     RowBlockWriter rows = new RowBlockWriter();
-    int maxBytes = context.links.copyBudget.limitMessageBytes(context.limits.chunkBytes());
+    int maxBytes = context.links.getCopyBudget().limitMessageBytes(context.limits.chunkBytes());
     long cursor = archive.scan(request.cursor(), maxBytes, request.versionId(), rows);
     ArchivePage page =
         new ArchivePage(
             request.shardId(), request.requestId(), archive.getId(), cursor, rows.toByteArray());
-    context.links.copyBudget.submit(
-        () -> {
-          context.links.send(nodeId, page);
-          return page.rows().length;
-        });
+    context
+        .links
+        .getCopyBudget()
+        .submit(
+            () -> {
+              context.links.send(nodeId, page);
+              return page.rows().length;
+            });
   }
 
   void handlePage(ArchivePage page) {

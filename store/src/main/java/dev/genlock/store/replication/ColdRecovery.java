@@ -64,7 +64,7 @@ final class ColdRecovery implements ReplicaRole {
   @Override
   public void tick(Set<String> suspects) {
     if (tickCount > SilenceDetector.PROBE_DELAY_TICKS) {
-      unansweredIds.forEach(context.links.silence::awaitReply);
+      unansweredIds.forEach(context.links::awaitReply);
     }
     if (tickCount++ % RETRY_TICKS != 0) {
       return;

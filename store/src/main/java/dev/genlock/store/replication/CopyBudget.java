@@ -13,26 +13,54 @@ public final class CopyBudget {
   private static final long BURST_NANOS = 25_000_000;
 
   private final EventLoop loop;
+  private final Bucket bucket;
   private final ArrayDeque<IntSupplier> senders = new ArrayDeque<>();
-  private double bytesPerNano = Integer.MAX_VALUE;
-  private double availableBytes = Double.MAX_VALUE;
-  private long refillNanos;
   private boolean isDraining;
-  private boolean wasFilled;
+
+  /** The state that the budgets of all loops share. */
+  private static final class Bucket {
+    volatile double bytesPerNano = Integer.MAX_VALUE;
+    volatile long refillNanos;
+    volatile boolean wasFilled;
+    private double availableBytes = Double.MAX_VALUE;
+
+    synchronized void refill(long nowNanos) {
+      long elapsedNanos = Math.max(0, nowNanos - refillNanos);
+      availableBytes =
+          Math.min(bytesPerNano * BURST_NANOS, availableBytes + bytesPerNano * elapsedNanos);
+      refillNanos += elapsedNanos;
+    }
+
+    /** Returns the bytes that remain, which may be negative. */
+    synchronized double spendBytes(int byteCount) {
+      availableBytes -= byteCount;
+      return availableBytes;
+    }
+  }
 
   CopyBudget(EventLoop loop) {
+    this(loop, new Bucket());
+    bucket.refillNanos = loop.getNanoTime();
+  }
+
+  private CopyBudget(EventLoop loop, Bucket bucket) {
     this.loop = loop;
-    refillNanos = loop.getNanoTime();
+    this.bucket = bucket;
+  }
+
+  /** Returns a budget for {@code otherLoop} that shares this one's limit and bytes. */
+  CopyBudget createSibling(EventLoop otherLoop) {
+    return new CopyBudget(otherLoop, bucket);
   }
 
   public void setLimit(double bytesPerSecond) {
-    bytesPerNano = bytesPerSecond / 1e9;
-    wasFilled = false;
+    bucket.bytesPerNano = bytesPerSecond / 1e9;
+    bucket.wasFilled = false;
   }
 
   /** Returns whether the limit has delayed or shortened a message since it was set. */
   public boolean wasFilled() {
-    return wasFilled;
+    return bucket.wasFilled;
   }
 
   public boolean hasWaitingMessages() {
@@ -41,7 +69,7 @@ public final class CopyBudget {
 
   /** Returns the time since a message was last sent or waiting. */
   public long getIdleNanos() {
-    return loop.getNanoTime() - refillNanos;
+    return loop.getNanoTime() - bucket.refillNanos;
   }
 
   /** Runs {@code sender} in its turn, possibly inline. It returns the bytes that it has sent. */
@@ -54,31 +82,31 @@ public final class CopyBudget {
   }
 
   public long estimateSendNanos(long byteCount) {
-    return (long) (byteCount / bytesPerNano);
+    return (long) (byteCount / bucket.bytesPerNano);
   }
 
   /** Returns the size of the next message. */
   public int limitMessageBytes(int maxBytes) {
-    int byteCount = (int) Math.min(maxBytes, bytesPerNano * BURST_NANOS);
-    wasFilled |= byteCount < maxBytes;
+    int byteCount = (int) Math.min(maxBytes, bucket.bytesPerNano * BURST_NANOS);
+    if (byteCount < maxBytes) {
+      bucket.wasFilled = true;
+    }
     return byteCount;
   }
 
   private void drainSenders() {
-    long nowNanos = loop.getNanoTime();
-    availableBytes =
-        Math.min(
-            bytesPerNano * BURST_NANOS, availableBytes + bytesPerNano * (nowNanos - refillNanos));
-    refillNanos = nowNanos;
+    bucket.refill(loop.getNanoTime());
+    double availableBytes = bucket.spendBytes(0);
     while (!senders.isEmpty() && availableBytes >= 0) {
-      availableBytes -= senders.removeFirst().getAsInt();
+      availableBytes = bucket.spendBytes(senders.removeFirst().getAsInt());
     }
     isDraining = !senders.isEmpty();
     if (isDraining) {
-      wasFilled = true;
+      bucket.wasFilled = true;
       // The limit may rise meanwhile.
       loop.schedule(
-          Math.min(BURST_NANOS, 1 - (long) (availableBytes / bytesPerNano)), this::drainSenders);
+          Math.min(BURST_NANOS, 1 - (long) (availableBytes / bucket.bytesPerNano)),
+          this::drainSenders);
     }
   }
 }

@@ -14,9 +14,7 @@ import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.round.RoundPlan;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +24,7 @@ import java.util.stream.Stream;
 public final class PeerLinks {
   private static final int FRAME_BYTES = 1 << 20;
 
-  public final CopyBudget copyBudget;
+  private final CopyBudget copyBudget;
   public final SilenceDetector silence =
       new SilenceDetector(nodeId -> send(nodeId, new PeerMessage.Ping()));
 
@@ -40,12 +38,12 @@ public final class PeerLinks {
   private final RoundTripMeter roundTrips;
   private final FragmentAssembler fragments = new FragmentAssembler();
   private final PeerFrames frames = new PeerFrames();
-  private final Set<String> directPeerIds = new HashSet<>();
+
   private final Counter sentFrames;
   private final Counter sentBytes;
-  private RoundPlan plan;
+  private volatile RoundPlan plan;
 
-  /** Runs on the protocol loop. */
+  /** Runs on the node loop. */
   public interface Listener {
     /** {@code origin} is the process that made the message, never a relay. */
     void onMessage(Roster.Reader origin, PeerMessage message);
@@ -106,15 +104,13 @@ public final class PeerLinks {
     fragments.tick();
   }
 
-  public RoundPlan getRoundPlan() {
-    return plan;
+  public CopyBudget getCopyBudget() {
+    return copyBudget;
   }
 
-  /** Returns how many nodes were sent an entry without a relay since the last call. */
-  public int takeDirectPeerCount() {
-    int peerCount = directPeerIds.size();
-    directPeerIds.clear();
-    return peerCount;
+  /** Thread-safe. */
+  public RoundPlan getRoundPlan() {
+    return plan;
   }
 
   /** See {@link Connection#getNetworkDelayNanos}. */
@@ -127,33 +123,19 @@ public final class PeerLinks {
     sender.send(nodeId, message);
   }
 
-  /**
-   * Sends a query or reply for which reads wait. Within the budget, the replies to all readers of a
-   * shard would take a round or more, and delay the notices whose lateness caused the queries.
-   */
+  /** See {@link ShardLinks#sendForRead}. */
   void sendForRead(String nodeId, PeerMessage message) {
     sender.sendUnbudgeted(nodeId, message);
   }
 
-  /**
-   * Sends a message that a primary sends to all its peers. If the shard has many caches, the equal
-   * messages of one loop pass reach them through relays.
-   */
+  /** See {@link ShardLinks#multicast}. */
   void multicast(String nodeId, PeerMessage message) {
     if (!router.tryMulticast(nodeId, message)) {
       sender.send(nodeId, message);
-      if (RelayRouter.needsAck(message)) {
-        directPeerIds.add(nodeId);
-      }
     }
   }
 
-  /** Returns the usual time for a {@link #multicast} to arrive everywhere, or 0 without relays. */
-  long estimateMulticastNanos(int shardId) {
-    return plan.isRelayed(shardId) ? plan.getMulticastNanos() : 0;
-  }
-
-  /** Sends {@code ack} back the way by which the shard's newest append arrived. */
+  /** See {@link ShardLinks#reply}. */
   void reply(String primaryId, Ack ack) {
     router.sendAck(primaryId, ack);
   }

@@ -240,7 +240,7 @@ final class PeerStream {
     }
     byte[] rows =
         current.scan.readChunk(
-            context.links.copyBudget.limitMessageBytes(context.limits.chunkBytes()));
+            context.links.getCopyBudget().limitMessageBytes(context.limits.chunkBytes()));
     current.isWaitingForDisk = rows.length == 0 && !current.scan.isFinished();
     if (current.isWaitingForDisk) {
       context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> sendNextChunk(current));
@@ -277,8 +277,8 @@ final class PeerStream {
 
   /** Slower commits would not speed up a message that waits for the budget. */
   private void submitCopy(IntSupplier sender) {
-    context.links.copyBudget.submit(sender);
-    if (context.links.copyBudget.hasWaitingMessages() && pacer.suspendPacing() && !closed) {
+    context.links.getCopyBudget().submit(sender);
+    if (context.links.getCopyBudget().hasWaitingMessages() && pacer.suspendPacing() && !closed) {
       onCommitReleased.run();
     }
   }
@@ -294,7 +294,7 @@ final class PeerStream {
     }
     silentTicks++;
     if (++unansweredTicks > SilenceDetector.PROBE_DELAY_TICKS) {
-      context.links.silence.awaitReply(peer.nodeId());
+      context.links.awaitReply(peer.nodeId());
     }
     if (snapshot == null) {
       if (silentTicks % getProbeTicks() == 0) {
@@ -357,7 +357,7 @@ final class PeerStream {
         state.getShardId(),
         index + 1,
         lastIndex,
-        context.links.copyBudget.limitMessageBytes(context.limits.catchUpBytes()),
+        context.links.getCopyBudget().limitMessageBytes(context.limits.catchUpBytes()),
         encodedEntries -> handleReadEntries(index, lastIndex, encodedEntries));
   }
 
@@ -406,7 +406,7 @@ final class PeerStream {
   /** Only the last entry of a read can exceed its limit. */
   private boolean needsFragments(LogEntry lastEntry) {
     int byteCount = lastEntry.getBytes().length;
-    return context.links.copyBudget.limitMessageBytes(byteCount) < byteCount;
+    return context.links.getCopyBudget().limitMessageBytes(byteCount) < byteCount;
   }
 
   private void submitFragment(long frameId, byte[] frame, int offset, Runnable onSent) {
@@ -415,7 +415,7 @@ final class PeerStream {
           if (closed) {
             return 0;
           }
-          int end = offset + context.links.copyBudget.limitMessageBytes(frame.length - offset);
+          int end = offset + context.links.getCopyBudget().limitMessageBytes(frame.length - offset);
           byte[] data = Arrays.copyOfRange(frame, offset, end);
           context.links.send(
               peer.nodeId(), new Fragment(state.getShardId(), frameId, frame.length, offset, data));

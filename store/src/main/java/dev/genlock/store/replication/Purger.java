@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ShardDisk;
 import java.util.Collection;
@@ -16,13 +17,15 @@ import java.util.List;
  * from before an erasure.
  */
 final class Purger {
+  private final EventLoop loop;
   private final ShardDisk disk;
   private final ArchiveStore archives;
   private long purgedEpoch;
   private long roundEpoch;
   private boolean isActive;
 
-  Purger(ShardDisk disk, ArchiveStore archives) {
+  Purger(EventLoop loop, ShardDisk disk, ArchiveStore archives) {
+    this.loop = loop;
     this.disk = disk;
     this.archives = archives;
   }
@@ -56,7 +59,8 @@ final class Purger {
     if (roundEpoch > purgedEpoch) {
       isActive = true;
       // Each checkpoint releases the files that it replaces.
-      disk.purge(() -> archives.getFiles().commitFiles(List.of(), this::finishRound));
+      disk.purge(
+          () -> loop.execute(() -> archives.getFiles().commitFiles(List.of(), this::finishRound)));
     }
   }
 

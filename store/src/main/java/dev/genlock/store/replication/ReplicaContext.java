@@ -4,11 +4,11 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ShardDisk;
-import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableFactory;
 
-/** What the replicas of one node share. */
+/** What the replicas of one shard loop share. */
 public final class ReplicaContext {
   /**
    * The interval of the node's tick. Waits are counted in ticks, which a pause does not advance.
@@ -28,8 +28,8 @@ public final class ReplicaContext {
   final TableFactory memory;
   final ArchiveStore archives;
   final Purger purger;
-  final PeerLinks links;
-  final RegistrySession session;
+  final ShardLinks links;
+  final NodeSession session;
   final BatchLimits limits;
   final VisibilitySettings visibilitySettings;
   final ReplicationMetrics metrics;
@@ -52,8 +52,8 @@ public final class ReplicaContext {
       ShardDisk disk,
       TableFactory memory,
       ArchiveStore archives,
-      PeerLinks links,
-      RegistrySession session,
+      ShardLinks links,
+      NodeSession session,
       BatchLimits limits,
       VisibilitySettings visibilitySettings,
       ReplicationMetrics metrics) {
@@ -66,7 +66,7 @@ public final class ReplicaContext {
     this.limits = limits;
     this.visibilitySettings = visibilitySettings;
     this.metrics = metrics;
-    purger = new Purger(disk, archives);
+    purger = new Purger(loop, disk, archives);
     firstId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     nextId = firstId;
   }

@@ -15,12 +15,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of one node. It creates, demotes and deletes them as the rosters say. */
+/** The replicas of one shard loop. It creates, demotes and deletes them as the rosters say. */
 public final class ReplicaSet {
   private final ReplicaContext context;
   private final TreeMap<Integer, ShardReplica> replicas = new TreeMap<>();
+  private final IntPredicate ownsShard;
   private final Checkpointer checkpointer;
 
   /** By shard id, the epoch whose layout must be saved before the shard leaves this disk. */
@@ -31,7 +33,9 @@ public final class ReplicaSet {
   private boolean hasImage;
   private long newestErasureEpoch;
 
-  public ReplicaSet(ReplicaContext context) {
+  /** Ignores the shards for which {@code ownsShard} is false. */
+  public ReplicaSet(ReplicaContext context, IntPredicate ownsShard) {
+    this.ownsShard = ownsShard;
     this.context = context;
     checkpointer = new Checkpointer(context, replicas);
     context
@@ -47,6 +51,11 @@ public final class ReplicaSet {
   public void recover() {
     context.disk.recover(
         new ShardDisk.RecoveryVisitor() {
+          @Override
+          public boolean includesShard(int shardId) {
+            return ownsShard.test(shardId);
+          }
+
           @Override
           public void onCheckpoint(int shardId, long index, byte[] encodedHeader) {
             CheckpointHeader header = CheckpointHeader.decode(encodedHeader);
@@ -117,21 +126,19 @@ public final class ReplicaSet {
         .anyMatch(roster -> roster != null && !roster.hasReader(self.nodeId(), self.incarnation()));
   }
 
-  /**
-   * Returns the fastest append to the disk since the last call. If none has ended, it returns the
-   * longest wait so far, or {@link Long#MAX_VALUE} without any.
-   */
+  /** Returns the fastest append to the disk since the last call, or {@link Long#MAX_VALUE}. */
   public long takeMinSyncNanos() {
     long syncNanos = context.minSyncNanos;
     context.minSyncNanos = Long.MAX_VALUE;
-    if (syncNanos != Long.MAX_VALUE) {
-      return syncNanos;
-    }
+    return syncNanos;
+  }
+
+  /** Returns the longest time for which an append has been waiting for the disk. */
+  public long getMaxUnsyncedNanos() {
     return replicas.values().stream()
         .mapToLong(replica -> replica.getLog().getUnsyncedNanos())
-        .filter(nanos -> nanos > ReplicaContext.TICK_NANOS)
         .max()
-        .orElse(Long.MAX_VALUE);
+        .orElse(0);
   }
 
   /** Returns the epoch of the newest erasure of which no file of the node holds a row, or 0. */
@@ -153,6 +160,7 @@ public final class ReplicaSet {
         shardIds.addAll(replicas.keySet());
       }
     }
+    shardIds.removeIf(shardId -> !ownsShard.test(shardId));
     for (int shardId : shardIds) {
       updateReplica(shardId, image.rosters().get(shardId));
     }

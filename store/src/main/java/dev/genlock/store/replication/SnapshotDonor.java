@@ -54,7 +54,7 @@ final class SnapshotDonor {
     if (request.sequence() == transfer.chunk.sequence() + 1) {
       byte[] rows =
           transfer.scan.readChunk(
-              context.links.copyBudget.limitMessageBytes(context.limits.chunkBytes()));
+              context.links.getCopyBudget().limitMessageBytes(context.limits.chunkBytes()));
       transfer.chunk = createChunk(request, transfer.scan.isFinished(), rows);
     }
     if (request.sequence() == transfer.chunk.sequence()) {
@@ -68,12 +68,15 @@ final class SnapshotDonor {
       return;
     }
     transfer.isQueued = true;
-    context.links.copyBudget.submit(
-        () -> {
-          transfer.isQueued = false;
-          context.links.send(nodeId, transfer.chunk);
-          return transfer.chunk.data().length;
-        });
+    context
+        .links
+        .getCopyBudget()
+        .submit(
+            () -> {
+              transfer.isQueued = false;
+              context.links.send(nodeId, transfer.chunk);
+              return transfer.chunk.data().length;
+            });
   }
 
   void endTransfer(long snapshotId) {

@@ -1,4 +1,4 @@
-/** Tells the operating system how to schedule the threads of a store node. */
+/** How the threads of a store node share the processors, and pass tasks to each other. */
 @NullMarked
 package dev.genlock.store.scheduling;
 

@@ -12,13 +12,16 @@ import dev.genlock.store.disk.RowFileDirectory;
 import dev.genlock.store.file.MemoryRowFileIo;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.serving.JitWarmup;
 import dev.genlock.store.table.TableMemory;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,42 +34,40 @@ final class StoreIncarnation implements AutoCloseable {
 
   private final NettyNetwork network;
   private final EventLoop loop;
-  private final TableMemory memory = new TableMemory();
+  private final List<TableMemory> memories = new ArrayList<>(List.of(new TableMemory()));
   private final WorkerThreads workers;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile @Nullable DiskStorage disk;
-  private volatile @Nullable RowFileDirectory archives;
+  private final List<RowFileDirectory> archives = new CopyOnWriteArrayList<>();
   private volatile @Nullable StoreNode node;
   private @Nullable LayoutSaver layoutSaver;
 
   StoreIncarnation(@Nullable NodeCredentials credentials) {
     network = new NettyNetwork(credentials);
-    loop = network.createLoop("genlock-protocol");
+    loop = network.createLoop("genlock-node");
     workers = new WorkerThreads(loop, failure::complete);
   }
 
-  /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
+  /** Opens the disk, binds the ports, and starts the recovery. */
   void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
     loop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.PROTOCOL_LOOP));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
-    RowFileDirectory rowFileDirectory =
-        new RowFileDirectory(
-            settings.dataDirectory(),
-            RowFileDirectory.createTemporaryDirectory(settings.dataDirectory()),
-            loop,
-            failure::complete);
-    archives = rowFileDirectory;
+    Path temporaryPath = RowFileDirectory.createTemporaryDirectory(settings.dataDirectory());
+    List<StoreNode.ShardLoop> shardLoops = new ArrayList<>();
+    for (int index = 0; index < Math.max(1, settings.shardThreadCount()); index++) {
+      shardLoops.add(createShardLoop(settings, temporaryPath, index));
+    }
+    storage.setShardLoops(
+        shardId -> shardLoops.get(Handoff.getLoopIndex(shardId, shardLoops.size())).loop());
     StoreNode.Host host =
         new StoreNode.Host(
             loop,
             task -> Thread.ofPlatform().name("genlock-image").daemon().start(task),
             network,
             storage,
-            memory,
-            rowFileDirectory,
-            workers,
+            shardLoops,
             workers,
             meterRegistry,
             reason -> failure.complete(new GenlockException(ErrorCode.CONFLICT, reason)));
@@ -108,6 +109,21 @@ final class StoreIncarnation implements AutoCloseable {
     var _ = warmedUp.thenRun(workers::loadCompiler);
   }
 
+  private StoreNode.ShardLoop createShardLoop(
+      StoreSettings settings, Path temporaryPath, int index) {
+    EventLoop shardLoop =
+        settings.shardThreadCount() == 0 ? loop : network.createLoop("genlock-shard-" + index);
+    shardLoop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.PROTOCOL_LOOP));
+    archives.add(
+        new RowFileDirectory(
+            settings.dataDirectory(), temporaryPath, shardLoop, failure::complete));
+    if (index > 0) {
+      memories.add(memories.getFirst().createSibling());
+    }
+    return new StoreNode.ShardLoop(
+        shardLoop, memories.getLast(), archives.getLast(), workers.createPool(shardLoop));
+  }
+
   /** Returns the wall clock's time before the first lease. */
   private long getClusterTimeMicros(Lease lease) {
     return lease.epoch() == 0
@@ -129,9 +145,12 @@ final class StoreIncarnation implements AutoCloseable {
                           warmupLoop::execute,
                           warmupNetwork,
                           storage,
-                          warmupMemory,
-                          new MemoryRowFileIo(warmupLoop),
-                          workers,
+                          List.of(
+                              new StoreNode.ShardLoop(
+                                  warmupLoop,
+                                  warmupMemory,
+                                  new MemoryRowFileIo(warmupLoop),
+                                  workers.createPool(warmupLoop))),
                           workers,
                           warmup.meterRegistry(),
                           _ -> {}))
@@ -159,15 +178,15 @@ final class StoreIncarnation implements AutoCloseable {
   }
 
   long getTableBytes() {
-    return memory.getUsedBytes();
+    StoreNode current = node;
+    return current == null ? 0 : current.getTableBytes();
   }
 
   long getDiskBytes() {
     DiskStorage storage = disk;
-    RowFileDirectory rowFileDirectory = archives;
-    return storage == null || rowFileDirectory == null
+    return storage == null || archives.isEmpty()
         ? 0
-        : storage.getUsedBytes() + rowFileDirectory.measureFiles();
+        : storage.getUsedBytes() + archives.getFirst().measureFiles();
   }
 
   /** Tells the registry why the node stops, and waits briefly until it has left its shards. */
@@ -190,12 +209,10 @@ final class StoreIncarnation implements AutoCloseable {
       layoutSaver.close();
     }
     // The archive files go first, while the storage still holds the directory's lock.
-    try (memory;
-        var _ = disk) {
-      RowFileDirectory rowFileDirectory = archives;
-      if (rowFileDirectory != null) {
-        rowFileDirectory.close();
-      }
+    try (var _ = disk) {
+      archives.forEach(RowFileDirectory::close);
+    } finally {
+      memories.forEach(TableMemory::close);
     }
   }
 }

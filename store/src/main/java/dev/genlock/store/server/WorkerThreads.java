@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The threads of a store node that compile and evaluate users' expressions. */
-final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseable {
+final class WorkerThreads implements TransformCompiler, AutoCloseable {
   /** Each busy source has a thread, up to this number. One evaluation can take 30 MiB of heap. */
   private static final int MAX_EVALUATOR_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 2, 64);
@@ -90,14 +90,18 @@ final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseabl
         });
   }
 
-  @Override
-  public void execute(Runnable task, Runnable onDone) {
+  /** Returns the evaluator threads as the pool of {@code shardLoop}. */
+  WorkerPool createPool(EventLoop shardLoop) {
+    return (task, onDone) -> evaluate(task, () -> shardLoop.execute(onDone));
+  }
+
+  private void evaluate(Runnable task, Runnable onDone) {
     var _ =
         CompletableFuture.runAsync(task, evaluatorThreads)
             .whenComplete(
                 (_, error) -> {
                   if (error == null) {
-                    loop.execute(onDone);
+                    onDone.run();
                   } else {
                     onFailure.accept(error);
                   }

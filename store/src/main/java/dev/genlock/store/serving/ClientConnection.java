@@ -20,12 +20,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One accepted client connection. It answers reads and pings on its own loop and passes everything
- * else to the protocol loop, which owns {@link #subscription}.
+ * One accepted client connection. It answers reads and pings on its own loop and passes writes to
+ * shard loops, and everything else to the node loop, which owns {@link #subscription}.
  */
 final class ClientConnection implements FrameHandler {
   /** The limit on the cost of the requests that wait for the protocol loop or the registry. */
   static final long MAX_QUEUED_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  static final int PAGE_COST_BYTES = 1 << 20;
 
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
@@ -119,14 +121,11 @@ final class ClientConnection implements FrameHandler {
         request.body() instanceof ClientRequest.Proxy proxy ? proxy.destinationId() : null;
     long costBytes = length + estimateCostBytes(authorized.body());
     service.queuedBytes.addAndGet(costBytes);
-    Runnable task =
-        () ->
-            service.handleRequest(
-                this, authorized, destinationId, () -> service.queuedBytes.addAndGet(-costBytes));
-    if (request.body() instanceof ClientRequest.Write) {
-      service.materializer.executeBeforeRound(length, task);
+    Runnable onDone = () -> service.queuedBytes.addAndGet(-costBytes);
+    if (request.body() instanceof ClientRequest.Write write) {
+      service.submitWrite(this, request, write, length, onDone);
     } else {
-      protocolTasks.add(task);
+      protocolTasks.add(() -> service.handleRequest(this, authorized, destinationId, onDone));
     }
   }
 
@@ -166,7 +165,7 @@ final class ClientConnection implements FrameHandler {
   /** Counts large replies and decoded objects, which a request's length does not show. */
   static long estimateCostBytes(ClientRequest.Body body) {
     return switch (body) {
-      case ClientRequest.Scan _, ClientRequest.ReadInputs _ -> 1 << 20;
+      case ClientRequest.Scan _, ClientRequest.ReadInputs _ -> PAGE_COST_BYTES;
       case ClientRequest.Subscribe _ -> 64 << 10;
       case ClientRequest.Admin _ -> 16 << 10;
       case ClientRequest.ResolveRoutes resolve ->
@@ -233,13 +232,16 @@ final class ClientConnection implements FrameHandler {
       reads.executor.sendError(view, requestId, plan.errorCode, directSink);
     } else if (service.deferredReads.tryReserve(length)) {
       byte[] request = Arrays.copyOfRange(frames, offset, offset + length);
-      service.loop.execute(
-          () ->
-              service.deferredReads.submit(
-                  principal,
-                  request,
-                  (frame, start, frameLength) ->
-                      sendFrame(Arrays.copyOfRange(frame, start, start + frameLength))));
+      int shardId =
+          plan == ReadPlanner.Plan.BLOCKED
+              ? reads.executor.planner.getBlockedShards().getFirst().getShardId()
+              : 0;
+      service.deferredReads.submit(
+          shardId,
+          principal,
+          request,
+          (frame, start, frameLength) ->
+              sendFrame(Arrays.copyOfRange(frame, start, start + frameLength)));
     } else {
       reads.executor.sendError(view, requestId, ErrorCode.OVERLOADED, directSink);
     }

@@ -6,8 +6,6 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.core.row.DerivedColumns;
-import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
@@ -16,17 +14,8 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.store.congestion.ReplyBudget;
-import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.materialization.Materializer;
-import dev.genlock.store.replication.ReplicaSet;
-import dev.genlock.store.replication.ShardReplica;
-import dev.genlock.store.state.BatchLimits;
-import dev.genlock.store.state.ShardState;
-import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.RowTable;
-import dev.genlock.store.table.Table;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.table.TableFactory;
-import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The client port of a store node. It publishes the serving view and dispatches requests. */
@@ -44,16 +33,16 @@ public final class ClientService {
   final ServingMetrics metrics;
   final Subscriptions subscriptions;
   final DeferredReads deferredReads;
-  final Materializer materializer;
+
   final ReplyBudget replyBudget;
   final RateMeter readRate;
   final AtomicLong queuedBytes = new AtomicLong();
 
-  private final RegistrySession session;
-  private final ReplicaSet replicas;
+  private final NodeSession session;
+  private final List<ShardService> shardServices;
 
   private final TableFactory memory;
-  private final BatchLimits limits;
+
   private final RequestProxy proxy;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private final RouteIndex routeIndex;
@@ -65,21 +54,18 @@ public final class ClientService {
 
   public ClientService(
       EventLoop loop,
-      RegistrySession session,
-      ReplicaSet replicas,
-      Materializer materializer,
+      NodeSession session,
+      List<ShardService> shardServices,
       TableFactory memory,
-      BatchLimits limits,
       ReplyBudget replyBudget,
       RequestProxy proxy,
       MeterRegistry meterRegistry) {
     this.loop = loop;
     this.session = session;
-    this.replicas = replicas;
-    this.materializer = materializer;
-    routeIndex = new RouteIndex(materializer::findTransform);
+    this.shardServices = shardServices;
+    routeIndex = new RouteIndex(shardServices.getFirst().materializer::findTransform);
     this.memory = memory;
-    this.limits = limits;
+
     this.proxy = proxy;
     this.replyBudget = replyBudget;
     metrics = new ServingMetrics(meterRegistry);
@@ -87,13 +73,7 @@ public final class ClientService {
     view = new ServingView(session.getLease());
     subscriptions = new Subscriptions(loop, session);
     deferredReads =
-        new DeferredReads(
-            loop,
-            session,
-            replicas,
-            this::getView,
-            new ReadExecutor(loop, memory, replyBudget, metrics),
-            metrics);
+        new DeferredReads(session, shardServices, this::getView, this::createExecutor, metrics);
   }
 
   /** Returns the handler of an accepted connection. Called on the connection's loop. */
@@ -101,12 +81,12 @@ public final class ClientService {
     ReadQueue reads =
         readQueues.computeIfAbsent(
             connection.getLoop(),
-            readLoop ->
-                new ReadQueue(
-                    readLoop,
-                    new ReadExecutor(readLoop, memory, replyBudget, metrics),
-                    this::getView));
+            readLoop -> new ReadQueue(readLoop, createExecutor(readLoop), this::getView));
     return new ClientConnection(connection, reads, this);
+  }
+
+  private ReadExecutor createExecutor(EventLoop executorLoop) {
+    return new ReadExecutor(executorLoop, memory, replyBudget, metrics);
   }
 
   /** Thread-safe. */
@@ -119,13 +99,18 @@ public final class ClientService {
     view = warmupView;
   }
 
-  /** Follows a renewal, after the replicas have. */
-  public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
+  /**
+   * Follows a renewal, after the replicas have.
+   *
+   * @param shardsByLoop empty if the image has not changed, and the view awaits no recovery
+   */
+  public void updateLease(
+      ClusterImage previous, List<ImageDelta> deltas, List<ReadableShards> shardsByLoop) {
     clusterId = session.getClusterId();
     readRate.recordCount(metrics.readRequests.count(), loop.getNanoTime());
     if (deltas.isEmpty()) {
-      if (view.awaitsRecovery()) {
-        rebuildView();
+      if (!shardsByLoop.isEmpty()) {
+        rebuildView(shardsByLoop);
       } else {
         view = view.withLease(session.getLease());
       }
@@ -136,13 +121,13 @@ public final class ClientService {
     List<ImageDelta> changes = hasWholeImage ? List.of(image.computeDeltaFrom(previous)) : deltas;
     Set<String> deploymentNames =
         routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getLeaseNanoTime());
-    rebuildView();
+    rebuildView(shardsByLoop);
     subscriptions.publish(previous, changes, deploymentNames);
   }
 
-  private void rebuildView() {
+  private void rebuildView(List<ReadableShards> shardsByLoop) {
     view.replaceWith(
-        ServingView.create(session, routeIndex.getRoutes(), replicas), next -> view = next);
+        ServingView.create(session, routeIndex.getRoutes(), shardsByLoop), next -> view = next);
   }
 
   public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {
@@ -151,6 +136,56 @@ public final class ClientService {
         request.lastReadDeployments(),
         session.getImage(),
         loop.getNanoTime());
+  }
+
+  /** Handles a write on the loop of its shard, in time for the next round. Thread-safe. */
+  void submitWrite(
+      ClientConnection client,
+      ClientRequest request,
+      ClientRequest.Write write,
+      int byteCount,
+      Runnable onDone) {
+    ShardService shard = ShardService.select(shardServices, write.shardId());
+    Runnable submit =
+        () ->
+            shard.materializer.executeBeforeRound(
+                byteCount,
+                () ->
+                    runWhenCurrent(
+                        shard.session,
+                        client,
+                        request,
+                        onDone,
+                        () -> answerWrite(shard, client, request, write, onDone)));
+    if (client.subscription.hasOutdatedTopology) {
+      loop.execute(
+          () -> {
+            subscriptions.sendOutdatedTopology(client);
+            submit.run();
+          });
+    } else {
+      submit.run();
+    }
+  }
+
+  private void answerWrite(
+      ShardService shard,
+      ClientConnection client,
+      ClientRequest request,
+      ClientRequest.Write write,
+      Runnable onDone) {
+    onDone.run();
+    try {
+      checkLease(shard.session);
+      checkRequest(shard.session, client, write);
+      metrics.writeRequests.increment();
+      shard.materializer.write(
+          write,
+          body -> client.send(new ClientReply(request.requestId(), body)),
+          failure -> client.sendFailure(request, failure));
+    } catch (GenlockException e) {
+      client.sendFailure(request, e);
+    }
   }
 
   /**
@@ -163,14 +198,29 @@ public final class ClientService {
       ClientRequest request,
       @Nullable String destinationId,
       Runnable onDone) {
-    if (needsRenewal(request.body())) {
+    runWhenCurrent(
+        session,
+        client,
+        request,
+        onDone,
+        () -> answerRequest(client, request, destinationId, onDone));
+  }
+
+  /** Runs {@code answer} once the image of {@code session} suffices, or fails the request. */
+  private void runWhenCurrent(
+      NodeSession session,
+      ClientConnection client,
+      ClientRequest request,
+      Runnable onDone,
+      Runnable answer) {
+    if (needsRenewal(session, request.body())) {
       session.runAfterRenewal(
           request.body() instanceof ClientRequest.Write write
               ? getRequiredEpoch(write)
               : Long.MAX_VALUE,
           renewed -> {
             if (renewed) {
-              answerRequest(client, request, destinationId, onDone);
+              answer.run();
             } else {
               String message = "node " + session.getSelf().nodeId() + " cannot reach the registry";
               client.sendFailure(request, new GenlockException(ErrorCode.UNAVAILABLE, message));
@@ -178,7 +228,7 @@ public final class ClientService {
             }
           });
     } else {
-      answerRequest(client, request, destinationId, onDone);
+      answer.run();
     }
   }
 
@@ -190,7 +240,7 @@ public final class ClientService {
   }
 
   /** Returns whether the answer could differ because of a change that was already acknowledged. */
-  private boolean needsRenewal(ClientRequest.Body body) {
+  private boolean needsRenewal(NodeSession session, ClientRequest.Body body) {
     long epoch = session.getImage().epoch();
     return switch (body) {
       case ClientRequest.Write write -> getRequiredEpoch(write) > epoch;
@@ -224,15 +274,11 @@ public final class ClientService {
     }
     onDone.run();
     try {
-      if (!session.hasLease()) {
-        throw new GenlockException(
-            ErrorCode.LEASE_EXPIRED,
-            "node " + session.getSelf().nodeId() + " has no lease from the registry");
-      }
+      checkLease(session);
       if (destinationId == null) {
         dispatchRequest(client, request.body(), reply, fail);
       } else {
-        checkRequest(client, request.body());
+        checkRequest(session, client, request.body());
         proxy.sendRequest(destinationId, request.body(), reply);
       }
     } catch (GenlockException e) {
@@ -246,14 +292,10 @@ public final class ClientService {
       Consumer<ClientReply.Body> reply,
       Consumer<GenlockException> fail) {
     ClusterImage image = session.getImage();
-    checkRequest(client, body);
+    checkRequest(session, client, body);
     subscriptions.sendOutdatedTopology(client);
     switch (body) {
-      case ClientRequest.Write write -> {
-        metrics.writeRequests.increment();
-        materializer.write(write, reply, fail);
-      }
-      case ClientRequest.ExpectCluster _, ClientRequest.Proxy _ ->
+      case ClientRequest.Write _, ClientRequest.ExpectCluster _, ClientRequest.Proxy _ ->
           throw new IllegalStateException("ClientConnection handles " + body);
       case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
       case ClientRequest.Ping _, ClientRequest.RenewLease _ ->
@@ -264,7 +306,7 @@ public final class ClientService {
                   session.getClusterTimeMicros(),
                   readRate.getRatePerSecond()));
       case ClientRequest.ResolveRoutes resolve -> {
-        checkEpoch(resolve.minimumEpoch());
+        checkEpoch(session, resolve.minimumEpoch());
         reply.accept(new ClientReply.Routes(subscriptions.openRoutes(client, resolve.keys())));
       }
       case ClientRequest.ReleaseRoutes release -> {
@@ -274,17 +316,18 @@ public final class ClientService {
       case ClientRequest.ResolveSource resolve -> reply.accept(describeSource(image, resolve));
       case ClientRequest.ResolveView resolve ->
           reply.accept(new ClientReply.View(findView(image, resolve), image.epoch()));
-      case ClientRequest.Scan scan -> reply.accept(readPage(scan));
-      case ClientRequest.ReadInputs read -> reply.accept(readInputs(read, image));
+      case ClientRequest.Scan scan ->
+          answerOnShardLoop(scan.shardId(), shard -> shard.readPage(scan, view), reply, fail);
+      case ClientRequest.ReadInputs read ->
+          answerOnShardLoop(read.shardId(), shard -> shard.readInputs(read, view), reply, fail);
 
       case ClientRequest.ReadPositions read -> {
-        checkEpoch(read.epoch());
-        reply.accept(
-            PositionLookup.readPositions(
-                read,
-                image,
-                shardId -> getCurrentPrimary(shardId).getState(),
-                session.getClusterTimeMicros()));
+        checkEpoch(session, read.epoch());
+        answerOnShardLoop(
+            PositionLookup.getShardId(read, image),
+            shard -> shard.readPositions(read, view),
+            reply,
+            fail);
       }
       case ClientRequest.ReportReads report -> {
         readReports.addReports(client.principal, report, image, loop.getNanoTime());
@@ -305,14 +348,41 @@ public final class ClientService {
     }
   }
 
-  private void checkRequest(ClientConnection client, ClientRequest.Body body) {
+  private void answerOnShardLoop(
+      int shardId,
+      Function<ShardService, ClientReply.Body> answer,
+      Consumer<ClientReply.Body> reply,
+      Consumer<GenlockException> fail) {
+    ShardService shard = ShardService.select(shardServices, shardId);
+    queuedBytes.addAndGet(ClientConnection.PAGE_COST_BYTES);
+    shard.handoff.runOnShardLoop(
+        () -> {
+          queuedBytes.addAndGet(-ClientConnection.PAGE_COST_BYTES);
+          try {
+            reply.accept(answer.apply(shard));
+          } catch (GenlockException e) {
+            fail.accept(e);
+          }
+        });
+  }
+
+  private static void checkLease(NodeSession session) {
+    if (!session.hasLease()) {
+      throw new GenlockException(
+          ErrorCode.LEASE_EXPIRED,
+          "node " + session.getSelf().nodeId() + " has no lease from the registry");
+    }
+  }
+
+  private static void checkRequest(
+      NodeSession session, ClientConnection client, ClientRequest.Body body) {
     if (body instanceof ClientRequest.Write write) {
-      checkEpoch(write.epoch());
+      checkEpoch(session, write.epoch());
     }
     AccessRules.checkRequest(client.principal, body, session.getImage());
   }
 
-  private void checkEpoch(long minimumEpoch) {
+  private static void checkEpoch(NodeSession session, long minimumEpoch) {
     long epoch = session.getImage().epoch();
     if (epoch < minimumEpoch) {
       throw new GenlockException(
@@ -362,83 +432,5 @@ public final class ClientService {
                 kind.equals("view")
                     ? ", or is a request view, which only a manifest can read"
                     : ""));
-  }
-
-  private ClientReply.Inputs readInputs(ClientRequest.ReadInputs read, ClusterImage image) {
-    ShardState state = getLeadingReplica(read.shardId()).getState();
-    ViewGeneration generation = image.views().get(read.viewId());
-    ViewTransform transform = materializer.findTransform(read.viewId());
-    if (generation == null || transform == null) {
-      throw new GenlockException(
-          ErrorCode.UNAVAILABLE, "the node has not compiled view " + read.viewId());
-    }
-    return new ClientReply.Inputs(
-        state.findRow(generation.sourceId(), read.key()),
-        IntStream.range(0, generation.definition().features().size())
-            .mapToObj(transform::listSourceColumns)
-            .toList());
-  }
-
-  /** Returns this node's replica if it leads the shard and has every acknowledged write. */
-  private ShardReplica getCurrentPrimary(int shardId) {
-    ShardReplica replica = getLeadingReplica(shardId);
-    if (!replica.isCurrentPrimary()) {
-      throw new GenlockException(
-          ErrorCode.UNAVAILABLE,
-          "the primary of shard " + shardId + " has yet to apply a decided entry");
-    }
-    return replica;
-  }
-
-  private ShardReplica getLeadingReplica(int shardId) {
-    ShardReplica replica = replicas.find(shardId);
-    if (replica == null
-        || !session.getLease().mayRead(loop.getLeaseNanoTime())
-        || !replica.isLeading()
-        || !view.isReader(replica.getState())) {
-      throw new GenlockException(ErrorCode.NOT_PRIMARY, "the node does not lead shard " + shardId);
-    }
-    return replica;
-  }
-
-  private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
-    ShardReplica replica =
-        scan.cursor() == null
-            ? getCurrentPrimary(scan.shardId())
-            : getLeadingReplica(scan.shardId());
-    ShardState state = replica.getState();
-    if (state.findView(scan.tableId()) != null) {
-      throw GenlockException.invalidArgument(
-          "tableId "
-              + scan.tableId()
-              + " is a view generation, which stores no rows; scan its source");
-    }
-    ShardTable table = state.findTable(scan.tableId());
-    // A cursor holds the data version above the position, because each has its own scan order.
-    long versionBits =
-        (long) (table == null ? scan.tableId() : table.getVersionId()) << Integer.SIZE;
-    ClientRequest.ScanCursor cursor = scan.cursor();
-    long position = cursor == null ? 0 : cursor.position() ^ versionBits;
-    if (cursor != null && !RowTable.isScanCursor(position & 0xFFFF_FFFFL)) {
-      throw GenlockException.invalidArgument(
-          "cursor position " + cursor.position() + " did not come from a scan");
-    }
-    if (cursor != null && (cursor.term() != replica.getTerm() || position >>> Integer.SIZE != 0)) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "the primary or the data version of shard "
-              + scan.shardId()
-              + " changed during the scan");
-    }
-    RowBlockWriter rows = new RowBlockWriter();
-    long nextPosition =
-        table == null
-            ? Table.SCAN_END
-            : table.getRows().scan(position, limits.chunkBytes(), scan.tableId(), rows);
-    return new ClientReply.ScanPage(
-        DerivedColumns.removeColumns(rows),
-        nextPosition == Table.SCAN_END
-            ? null
-            : new ClientRequest.ScanCursor(replica.getTerm(), nextPosition | versionBits));
   }
 }

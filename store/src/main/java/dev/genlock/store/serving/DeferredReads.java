@@ -4,45 +4,49 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Answers, on the protocol loop, the reads that a read loop cannot answer at once: those of pending
+ * Answers, on a shard loop, the reads that a read loop cannot answer at once: those of pending
  * rows, and those from a client that has seen a newer epoch than this node.
  */
 final class DeferredReads {
   private static final long MAX_WAITING_BYTES = 16 << 20;
   private static final int OVERHEAD_BYTES = 512;
 
-  private final EventLoop loop;
-  private final RegistrySession session;
-  private final ReplicaSet replicas;
+  private final NodeSession session;
+  private final List<ShardService> services;
   private final Supplier<ServingView> currentView;
-  private final ReadExecutor executor;
+  private final Map<ShardService, ReadExecutor> executors = new HashMap<>();
   private final ServingMetrics metrics;
   private final AtomicLong waitingBytes = new AtomicLong();
 
+  /** {@code session} belongs to the node loop, and changes together with {@code currentView}. */
   DeferredReads(
-      EventLoop loop,
-      RegistrySession session,
-      ReplicaSet replicas,
+      NodeSession session,
+      List<ShardService> services,
       Supplier<ServingView> currentView,
-      ReadExecutor executor,
+      Function<EventLoop, ReadExecutor> createExecutor,
       ServingMetrics metrics) {
-    this.loop = loop;
     this.session = session;
-    this.replicas = replicas;
+    this.services = services;
     this.currentView = currentView;
-    this.executor = executor;
     this.metrics = metrics;
+    services.forEach(service -> executors.put(service, createExecutor.apply(service.getLoop())));
   }
 
   /** Reserves space for a request, which must then be passed to {@link #submit}. Thread-safe. */
@@ -55,28 +59,10 @@ final class DeferredReads {
     return true;
   }
 
-  void submit(Principal principal, byte[] request, ReadExecutor.ReplySink destination) {
-    ReadExecutor.ReplySink sink =
-        (frame, offset, length) -> {
-          waitingBytes.addAndGet(-request.length - OVERHEAD_BYTES);
-          destination.send(frame, offset, length);
-        };
-    ServingView view = currentView.get();
-    ReadPlanner.Plan plan = executor.planner.planRequest(view, principal, sink, request, true);
-    if (needsNewerImage(plan, view, request, 0)) {
-      session.runAfterRenewal(
-          _ -> {
-            ServingView renewed = currentView.get();
-            resolve(
-                principal,
-                renewed,
-                request,
-                executor.planner.planRequest(renewed, principal, sink, request, true),
-                sink);
-          });
-    } else {
-      resolve(principal, view, request, plan, sink);
-    }
+  /** Answers {@code request} on the loop of {@code shardId}. Thread-safe. */
+  void submit(int shardId, Principal principal, byte[] request, ReadExecutor.ReplySink sink) {
+    ShardService owner = ShardService.select(services, shardId);
+    owner.getLoop().execute(() -> new WaitingRead(owner, principal, request, sink).tryAnswer());
   }
 
   static boolean needsNewerImage(
@@ -86,63 +72,122 @@ final class DeferredReads {
             > view.getLease().epoch();
   }
 
-  private void resolve(
-      Principal principal,
-      ServingView view,
-      byte[] request,
-      ReadPlanner.Plan plan,
-      ReadExecutor.ReplySink sink) {
-    if (plan == ReadPlanner.Plan.BLOCKED) {
-      awaitShards(
-          principal, view, request, new LinkedHashSet<>(executor.planner.getBlockedShards()), sink);
-    } else {
-      answer(view, request, plan, sink);
-    }
-  }
-
   /**
-   * The read keeps {@code view}, so the lease check at its end proves that the node was a reader of
-   * every shard during the whole wait.
+   * One read, on the loop of {@code owner}. It keeps its view while it waits for shards, so the
+   * lease check at its end proves that the node was a reader of every shard during the whole wait.
    */
-  private void awaitShards(
-      Principal principal,
-      ServingView view,
-      byte[] request,
-      Set<ShardState> shards,
-      ReadExecutor.ReplySink sink) {
-    long startNanos = loop.getNanoTime();
-    Consumer<Boolean> onShardDone =
-        new Consumer<>() {
-          private int remainingCount = shards.size();
-          private boolean allCaughtUp = true;
+  private final class WaitingRead {
+    private final ShardService owner;
+    private final ReadExecutor executor;
+    private final Principal principal;
+    private final byte[] request;
+    private final ReadExecutor.ReplySink destination;
+    private final Set<ShardState> awaitedShards = new HashSet<>();
+    private final List<ShardState> pinnedShards = new ArrayList<>();
+    private ServingView view = currentView.get();
+    private ReadPlanner.Plan plan = ReadPlanner.Plan.BLOCKED;
+    private boolean hasRenewed;
+    private boolean hasTimedOut;
+    private int remainingShardCount;
 
-          @Override
-          public void accept(Boolean caughtUp) {
-            allCaughtUp &= caughtUp;
-            if (--remainingCount == 0) {
-              metrics.heldReads.increment();
-              metrics.holdSeconds.increment((loop.getNanoTime() - startNanos) / 1e9);
-              answer(
-                  view,
-                  request,
-                  allCaughtUp
-                      ? executor.planner.planRequest(view, principal, sink, request, false)
-                      : ReadPlanner.Plan.BLOCKED,
-                  sink);
-            }
-          }
-        };
-    for (ShardState shard : shards) {
-      Objects.requireNonNull(replicas.find(shard.getShardId())).awaitCommitted(onShardDone);
+    WaitingRead(
+        ShardService owner,
+        Principal principal,
+        byte[] request,
+        ReadExecutor.ReplySink destination) {
+      this.owner = owner;
+      this.principal = principal;
+      this.request = request;
+      this.destination = destination;
+      executor = Objects.requireNonNull(executors.get(owner));
     }
-  }
 
-  private void answer(
-      ServingView view, byte[] request, ReadPlanner.Plan plan, ReadExecutor.ReplySink sink) {
-    if (plan == ReadPlanner.Plan.PLANNED) {
-      executor.execute(view, request, () -> {});
-    } else {
-      executor.sendError(view, ReadExecutor.getRequestId(request, 0), plan.errorCode, sink);
+    void tryAnswer() {
+      plan = executor.planner.addWaitingRequest(view, principal, this::sendReply, request);
+      if (plan == ReadPlanner.Plan.PLANNED) {
+        executor.execute(
+            view, request, () -> plan = executor.planner.checkRequest(0, this::isCaughtUp));
+      }
+      if (!hasRenewed && awaitedShards.isEmpty() && needsNewerImage(plan, view, request, 0)) {
+        awaitRenewal();
+      } else if (plan == ReadPlanner.Plan.BLOCKED) {
+        awaitShards(new LinkedHashSet<>(executor.planner.getBlockedShards()));
+      } else if (plan != ReadPlanner.Plan.PLANNED) {
+        sendError();
+      }
+    }
+
+    /**
+     * A shard that did not block the first attempt was current then. Another loop may overwrite its
+     * pending rows in place, though, unless this read has pinned them.
+     */
+    private boolean isCaughtUp(ShardState shard) {
+      return awaitedShards.contains(shard)
+          || (!awaitedShards.isEmpty() && selectService(shard).equals(owner));
+    }
+
+    private void awaitRenewal() {
+      hasRenewed = true;
+      Runnable retry =
+          () -> {
+            view = currentView.get();
+            tryAnswer();
+          };
+      owner.handoff.runOnNodeLoop(
+          () -> session.runAfterRenewal(_ -> owner.handoff.runOnShardLoop(retry)));
+    }
+
+    private void awaitShards(Set<ShardState> shards) {
+      if (!Collections.disjoint(awaitedShards, shards)) {
+        sendError();
+        return;
+      }
+      long startNanos = owner.getLoop().getNanoTime();
+      awaitedShards.addAll(shards);
+      remainingShardCount = shards.size();
+      for (ShardState shard : shards) {
+        ShardService service = selectService(shard);
+        if (service.equals(owner)) {
+          service.awaitCommitted(shard, isCurrent -> handleShard(isCurrent, startNanos));
+          continue;
+        }
+        pinnedShards.add(shard);
+        Consumer<Boolean> onCommitted =
+            isCurrent -> {
+              shard.pinRows();
+              owner.getLoop().execute(() -> handleShard(isCurrent, startNanos));
+            };
+        service.getLoop().execute(() -> service.awaitCommitted(shard, onCommitted));
+      }
+    }
+
+    private void handleShard(boolean isCurrent, long startNanos) {
+      hasTimedOut |= !isCurrent;
+      if (--remainingShardCount > 0) {
+        return;
+      }
+      metrics.heldReads.increment();
+      metrics.holdSeconds.increment((owner.getLoop().getNanoTime() - startNanos) / 1e9);
+      if (hasTimedOut) {
+        sendError();
+      } else {
+        tryAnswer();
+      }
+    }
+
+    private ShardService selectService(ShardState shard) {
+      return ShardService.select(services, shard.getShardId());
+    }
+
+    private void sendError() {
+      executor.sendError(
+          view, ReadExecutor.getRequestId(request, 0), plan.errorCode, this::sendReply);
+    }
+
+    private void sendReply(byte[] frame, int offset, int length) {
+      pinnedShards.forEach(ShardState::unpinRows);
+      waitingBytes.addAndGet(-request.length - OVERHEAD_BYTES);
+      destination.send(frame, offset, length);
     }
   }
 }

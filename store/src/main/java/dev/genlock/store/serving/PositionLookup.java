@@ -35,7 +35,7 @@ public final class PositionLookup {
     List<SourceGeneration> sources = listSources(request, image);
     Keyspace keyspace =
         Objects.requireNonNull(image.keyspaces().get(sources.getFirst().keyspaceId()));
-    int shardId = getShardId(keyspace, request.keys().getFirst());
+    int shardId = getShardId(request, image);
     ShardState state = getPrimaryState.apply(shardId);
 
     long expiredBeforeMicros = Long.MIN_VALUE;
@@ -53,6 +53,13 @@ public final class PositionLookup {
     }
     return new ClientReply.Positions(
         positions, image.epoch(), expiredBeforeMicros, clusterTimeMicros);
+  }
+
+  /** Returns the shard of the first key. */
+  static int getShardId(ClientRequest.ReadPositions request, ClusterImage image) {
+    int keyspaceId = listSources(request, image).getFirst().keyspaceId();
+    return getShardId(
+        Objects.requireNonNull(image.keyspaces().get(keyspaceId)), request.keys().getFirst());
   }
 
   private static List<SourceGeneration> listSources(

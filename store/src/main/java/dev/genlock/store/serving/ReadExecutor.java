@@ -65,9 +65,9 @@ final class ReadExecutor {
   /**
    * Answers the planned requests.
    *
-   * @param pendingCheck runs {@link ReadPlanner#checkRequest} for each. Off the protocol loop no
-   *     other code may do that, because a row that becomes pending is overwritten in place as soon
-   *     as the reads that had entered the table memory have left.
+   * @param pendingCheck runs {@link ReadPlanner#checkRequest} for each. No * other code may do
+   *     that, because a row that becomes pending is overwritten in place as soon as the reads that
+   *     had entered the table memory have left.
    */
   void execute(ServingView view, byte[] buffer, Runnable pendingCheck) {
     if (planner.requestCount == 0) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,22 +97,11 @@ final class ReadPlanner {
     lookupCount = 0;
   }
 
-  /** Runs all stages for a batch of one request. The batch stays empty unless it is PLANNED. */
-  Plan planRequest(
-      ServingView view,
-      Principal principal,
-      ReadExecutor.ReplySink sink,
-      byte[] request,
-      boolean checkPending) {
+  /** The first stage for a batch of one request, which waits for all of its rows. */
+  Plan addWaitingRequest(
+      ServingView view, Principal principal, ReadExecutor.ReplySink sink, byte[] request) {
     Plan plan = addRequest(view, principal, sink, request, 0, request.length);
-    if (plan == Plan.PLANNED) {
-      // The request is waiting here anyway, so it waits for all of its rows.
-      skipsPending[0] = false;
-      plan = checkRequest(0, checkPending);
-    }
-    if (plan != Plan.PLANNED) {
-      clear();
-    }
+    skipsPending[0] = false;
     return plan;
   }
 
@@ -174,9 +164,9 @@ final class ReadPlanner {
    * The last stage, which checks the pending keys of one request and then finds its tables. In the
    * other order it could find an index that a write has replaced since.
    *
-   * @param checkPending false if the request's blocked shards have caught up since it arrived
+   * @param isCaughtUp holds for the shards whose pending rows the request may read
    */
-  Plan checkRequest(int requestIndex, boolean checkPending) {
+  Plan checkRequest(int requestIndex, Predicate<ShardState> isCaughtUp) {
     boolean skips = skipsPending[requestIndex];
     boolean lacksView = false;
     boolean listsVersions = listsDataVersions[requestIndex];
@@ -185,8 +175,8 @@ final class ReadPlanner {
         i < lookupEnds[requestIndex];
         i++) {
       ShardState shard = shardStates[i];
-      PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
-      boolean isPending = pending.contains(sourceIds[i], hashes[i]);
+      PendingKeys pending = shard.getPendingKeys();
+      boolean isPending = pending.contains(sourceIds[i], hashes[i]) && !isCaughtUp.test(shard);
       skipped[i] = isPending;
       lookups.setLoadsDataVersions(listsVersions || projectors[i].findAggregateSelection() != null);
       boolean isComplete =

@@ -95,7 +95,7 @@ final class ReadQueue {
   private void checkPendingKeys(ServingView view, byte[] frames) {
     ReadPlanner planner = executor.planner;
     for (int i = 0; i < planner.requestCount; i++) {
-      ReadPlanner.Plan plan = planner.checkRequest(i, true);
+      ReadPlanner.Plan plan = planner.checkRequest(i, _ -> false);
       if (plan != ReadPlanner.Plan.PLANNED) {
         int index = plannedRequests[i];
         Objects.requireNonNull(senders[index])

@@ -1,18 +1,14 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Keyspace;
-import dev.genlock.core.image.Roster;
-import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.store.lease.Lease;
-import dev.genlock.store.lease.RegistrySession;
-import dev.genlock.store.replication.ReplicaSet;
-import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.ShardState;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -107,7 +103,7 @@ public final class ServingView {
    * Returns whether the view omits a recovered shard until that has repeated its erasures and
    * switches.
    */
-  boolean awaitsRecovery() {
+  public boolean awaitsRecovery() {
     return awaitsRecovery;
   }
 
@@ -117,51 +113,16 @@ public final class ServingView {
     return renewed;
   }
 
-  /** Returns the view of the session's lease and image. */
-  static ServingView create(RegistrySession session, ServingRoutes routes, ReplicaSet replicas) {
-    ClusterImage image = session.getImage();
-    Roster.Reader self = session.getSelf();
-    boolean awaitsRecovery = false;
+  /** Returns the view of the session's lease and image, under which each loop listed its shards. */
+  static ServingView create(
+      NodeSession session, ServingRoutes routes, List<ReadableShards> shardsByLoop) {
     Map<Integer, ShardState> readable = new HashMap<>();
-    // A failed process can remain in readers, but the registry fences it as if it read nothing.
-    boolean live = image.isLive(self.nodeId());
-    for (ShardReplica replica : replicas.getAll()) {
-      Roster roster = image.rosters().get(replica.getState().getShardId());
-      if (live && roster != null && roster.readers().contains(self)) {
-        if (hasLostErasure(image, roster, replica.getState())
-            || hasLostSwitch(image, roster, replica.getState())) {
-          awaitsRecovery = true;
-        } else {
-          readable.put(roster.shardId(), replica.getState());
-        }
-      }
-    }
+    shardsByLoop.forEach(shards -> readable.putAll(shards.statesById()));
     return new ServingView(
-        session.getLease(), routes, buildShards(image, readable), awaitsRecovery);
-  }
-
-  /**
-   * Returns whether the shard lacks an erasure that may have been acknowledged before a recovery.
-   */
-  private static boolean hasLostErasure(ClusterImage image, Roster roster, ShardState state) {
-    return state.getErasedEpoch() < roster.forcedRecoveryEpoch()
-        && image.erasures().descendingMap().values().stream()
-            .mapToLong(Erasure::epoch)
-            .takeWhile(epoch -> epoch > state.getErasedEpoch())
-            .anyMatch(epoch -> epoch < roster.forcedRecoveryEpoch());
-  }
-
-  /** Returns whether the shard serves a data version that was replaced before a recovery. */
-  private static boolean hasLostSwitch(ClusterImage image, Roster roster, ShardState state) {
-    return roster.forcedRecoveryEpoch() > 0
-        && state.getSources().stream()
-            .anyMatch(
-                table -> {
-                  SourceGeneration source = image.sources().get(table.getId());
-                  return source != null
-                      && source.getSealedVersion().mayPrecedeRecovery(roster.forcedRecoveryEpoch())
-                      && source.getSealedVersion().tableId() != table.getVersionId();
-                });
+        session.getLease(),
+        routes,
+        buildShards(session.getImage(), readable),
+        shardsByLoop.stream().anyMatch(ReadableShards::awaitsRecovery));
   }
 
   private static @Nullable ShardState[][] buildShards(

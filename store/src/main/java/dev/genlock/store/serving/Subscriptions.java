@@ -15,7 +15,7 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.serving.TopologyUpdates.Urgency;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +50,7 @@ final class Subscriptions {
   private static final long MIN_PUSH_INTERVAL_NANOS = 100_000_000;
 
   private final EventLoop loop;
-  private final RegistrySession session;
+  private final NodeSession session;
   private final Set<ClientConnection> clients = new LinkedHashSet<>();
 
   /** The clients that have each route open, by deployment. */
@@ -69,7 +69,7 @@ final class Subscriptions {
   private boolean hasPushedRecently;
   private long routeCount;
 
-  Subscriptions(EventLoop loop, RegistrySession session) {
+  Subscriptions(EventLoop loop, NodeSession session) {
     this.loop = loop;
     this.session = session;
   }

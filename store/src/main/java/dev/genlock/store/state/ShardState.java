@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The committed tables of one shard replica, and the keys that its uncommitted entries write.
  *
- * <p>The node's protocol loop makes every change. Read loops call only the methods marked
- * thread-safe. A reader must check {@link #getPendingKeys} before it reads a row: a key is added
- * before the entry is acknowledged and removed only after the entry is applied.
+ * <p>The shard's loop makes every change. Read loops call only the methods marked thread-safe. A
+ * reader must check {@link #getPendingKeys} before it reads a row: a key is added before the entry
+ * is acknowledged and removed only after the entry is applied.
  *
  * <p>A reader must not read a pending row, and must enter the {@link TableFactory} before its
  * check. Once the readers that could have missed the pending keys have left, the rows of an entry
@@ -55,6 +56,7 @@ public final class ShardState {
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
   private final LongAdder readKeyCount = new LongAdder();
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
+  private final AtomicInteger pinCount = new AtomicInteger();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private @Nullable Consumer<LogEntry> entryListener;
   private long pendingKeysEpoch;
@@ -155,6 +157,16 @@ public final class ShardState {
     return pendingKeys;
   }
 
+  /** Lets another loop read pending rows until {@link #unpinRows}: none is overwritten in place. */
+  public void pinRows() {
+    pinCount.incrementAndGet();
+  }
+
+  /** Thread-safe. */
+  public void unpinRows() {
+    pinCount.decrementAndGet();
+  }
+
   public void setPendingKeys(PendingKeys keys) {
     if (pendingKeys != keys) {
       pendingKeys = keys;
@@ -239,7 +251,9 @@ public final class ShardState {
 
   public void apply(LogEntry entry) {
     boolean areRowsUnshared =
-        pendingKeys.getEntries().contains(entry) && memory.haveReadersLeft(pendingKeysEpoch);
+        pinCount.get() == 0
+            && pendingKeys.getEntries().contains(entry)
+            && memory.haveReadersLeft(pendingKeysEpoch);
     loader.addRows(entry.readBackfillRows(), false);
     writtenRowCount += loader.addRows(entry.readSourceRows(), areRowsUnshared);
     loader.flush(entry.getBytes());

@@ -1,8 +1,8 @@
 package dev.genlock.store.table;
 
 /**
- * Creates the tables of one node, and decides when their memory may be reused. Only {@link
- * #registerReader} and {@link #getUsedBytes} may be called off the protocol loop.
+ * Creates the tables of one shard loop, and decides when their memory may be reused. Only {@link
+ * #registerReader} and {@link #getUsedBytes} may be called off that loop.
  */
 public interface TableFactory {
   /** Creates an empty table. {@code seed} determines its scan order, and should be random. */
@@ -10,7 +10,7 @@ public interface TableFactory {
 
   KeyPrefetcher createPrefetcher();
 
-  /** Returns a handle for one read thread. The protocol loop reads without one. */
+  /** Returns a handle for one read thread. It covers the tables of all shard loops. */
   Reader registerReader();
 
   /** Ends the epoch and returns it. Readers that enter later see all earlier writes. */

@@ -1,17 +1,13 @@
 package dev.genlock.store.table;
 
-import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the off-heap tables of one node and decides when their memory may be reused.
+ * Owns the off-heap tables of one shard loop and decides when their memory may be reused.
  *
  * <p>The owner thread retires what it has unlinked in batches, each stamped with an epoch. A reader
  * announces the epoch in which it entered, and a batch is freed once every reader that entered in
@@ -25,7 +21,6 @@ public final class TableMemory implements TableFactory, AutoCloseable {
   private static final int MAX_BATCHES_PER_RECLAIM = 4;
   private static final int COMPACTION_BYTES_PER_RECLAIM = 256 << 10;
   private static final long CLOSE_TIMEOUT_NANOS = 1_000_000_000;
-  private static final long NOT_READING = Long.MAX_VALUE;
 
   static {
     // Linking the native calls is slow, so it happens at start and not in a node's first write.
@@ -34,14 +29,27 @@ public final class TableMemory implements TableFactory, AutoCloseable {
     }
   }
 
-  private final List<EpochReader> readers = new CopyOnWriteArrayList<>();
+  private final ReaderEpochs epochs;
   private final LinkedHashSet<RowTable> tables = new LinkedHashSet<>();
   private final ArrayDeque<RowTable> compactionQueue = new ArrayDeque<>(0);
   private final ArrayDeque<RetiredBatch> sealedBatches = new ArrayDeque<>(0);
   private RetiredBatch openBatch = new RetiredBatch(0);
-  private volatile long epoch;
+
   private volatile long usedBytes;
   private boolean closed;
+
+  public TableMemory() {
+    this(new ReaderEpochs());
+  }
+
+  private TableMemory(ReaderEpochs epochs) {
+    this.epochs = epochs;
+  }
+
+  /** Returns the memory of another owner thread, whose tables the same readers may read. */
+  public TableMemory createSibling() {
+    return new TableMemory(epochs);
+  }
 
   /**
    * Creates an empty table, which holds no off-heap memory until its first row.
@@ -70,20 +78,17 @@ public final class TableMemory implements TableFactory, AutoCloseable {
 
   @Override
   public Reader registerReader() {
-    EpochReader reader = new EpochReader();
-    readers.add(reader);
-    return reader;
+    return epochs.registerReader();
   }
 
   @Override
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner thread writes.
   public long endEpoch() {
-    return epoch++;
+    return epochs.endEpoch();
   }
 
   @Override
   public boolean haveReadersLeft(long endedEpoch) {
-    return getOldestReaderEpoch() > endedEpoch;
+    return epochs.getOldestReaderEpoch() > endedEpoch;
   }
 
   @Override
@@ -177,7 +182,7 @@ public final class TableMemory implements TableFactory, AutoCloseable {
     if (sealedBatches.isEmpty()) {
       return;
     }
-    long oldestEpoch = getOldestReaderEpoch();
+    long oldestEpoch = epochs.getOldestReaderEpoch();
     for (int batchIndex = 0; batchIndex < maxBatchCount; batchIndex++) {
       RetiredBatch batch = sealedBatches.peek();
       if (batch == null || batch.epoch >= oldestEpoch) {
@@ -185,37 +190,6 @@ public final class TableMemory implements TableFactory, AutoCloseable {
       }
       sealedBatches.remove();
       usedBytes -= batch.freeItems();
-    }
-  }
-
-  private long getOldestReaderEpoch() {
-    VarHandle.fullFence();
-    long oldestEpoch = NOT_READING;
-    for (EpochReader reader : readers) {
-      oldestEpoch = Math.min(oldestEpoch, reader.state.get(EpochReader.EPOCH_INDEX));
-    }
-    return oldestEpoch;
-  }
-
-  private final class EpochReader implements Reader {
-    // The unused elements keep the epoch on a cache line of its own.
-    private static final int EPOCH_INDEX = 8;
-
-    private final AtomicLongArray state = new AtomicLongArray(2 * EPOCH_INDEX);
-
-    EpochReader() {
-      state.set(EPOCH_INDEX, NOT_READING);
-    }
-
-    @Override
-    public void enter() {
-      state.setRelease(EPOCH_INDEX, epoch);
-      VarHandle.fullFence();
-    }
-
-    @Override
-    public void exit() {
-      state.setRelease(EPOCH_INDEX, NOT_READING);
     }
   }
 

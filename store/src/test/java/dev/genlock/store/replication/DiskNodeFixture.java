@@ -15,6 +15,7 @@ import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.disk.RowFileDirectory;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -67,11 +68,12 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
                 disk,
                 memory,
                 archives,
-                links,
+                new ShardLinks(links, new Handoff(this, this), session),
                 session,
                 LIMITS,
                 VisibilitySettings.DEFAULT,
-                metrics));
+                metrics),
+            _ -> true);
     replicas.recover();
     archiveFiles.deleteOtherFiles(archives.getFiles().getFileIds());
     archives.endRecovery();

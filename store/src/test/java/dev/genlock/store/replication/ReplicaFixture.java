@@ -18,6 +18,7 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestArchives;
@@ -106,7 +107,7 @@ final class ReplicaFixture implements AutoCloseable {
             null,
             memory,
             TestArchives.createStore(memory),
-            links,
+            new ShardLinks(links, new Handoff(loop, loop), session),
             session,
             BatchLimits.DEFAULT,
             visibility,

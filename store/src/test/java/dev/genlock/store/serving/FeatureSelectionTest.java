@@ -110,7 +110,8 @@ class FeatureSelectionTest {
     ReadExecutor.ReplySink sink =
         (frame, offset, length) -> reply = Arrays.copyOfRange(frame, offset, offset + length);
     ReadPlanner.Plan plan =
-        executor.planner.planRequest(view, Principal.TRUSTED, sink, request.array(), true);
+        executor.planner.addWaitingRequest(view, Principal.TRUSTED, sink, request.array());
+    plan = plan == ReadPlanner.Plan.PLANNED ? executor.planner.checkRequest(0, _ -> false) : plan;
     if (plan != ReadPlanner.Plan.PLANNED) {
       return plan.errorCode.getWireNumber();
     }

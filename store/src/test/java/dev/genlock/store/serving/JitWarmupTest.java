@@ -57,9 +57,9 @@ class JitWarmupTest {
                         loop::execute,
                         network,
                         disk,
-                        memory,
-                        new MemoryRowFileIo(loop),
-                        (_, _) -> {},
+                        List.of(
+                            new StoreNode.ShardLoop(
+                                loop, memory, new MemoryRowFileIo(loop), (_, _) -> {})),
                         (_, _) -> {},
                         meters,
                         _ -> {}))

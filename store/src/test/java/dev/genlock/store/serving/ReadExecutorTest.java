@@ -60,7 +60,8 @@ class ReadExecutorTest {
               loop, memory, new ReplyBudget(loop), new ServingMetrics(new SimpleMeterRegistry()));
       ReadExecutor.ReplySink sink =
           (frame, offset, _) -> replyStatus = frame[offset + ReadFrames.REPLY_STATUS_OFFSET];
-      executor.planner.planRequest(view, Principal.TRUSTED, sink, request, true);
+      executor.planner.addWaitingRequest(view, Principal.TRUSTED, sink, request);
+      executor.planner.checkRequest(0, _ -> false);
       executor.execute(view, request, () -> interruption.accept(view));
     }
     return replyStatus;
