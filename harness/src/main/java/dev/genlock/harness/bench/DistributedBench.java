@@ -77,6 +77,9 @@ public final class DistributedBench {
                   workload, addresses, ClientOptions.fromEnvironment(), network, events);
           RolloutDriver rollouts = share.index() == 0 ? target.createRolloutDriver() : null) {
         LoadRunner runner = createRunner.apply(target);
+        target.loadFirstManifest();
+        // Otherwise the first young collections of the run would copy all that the start created.
+        System.gc();
         startNanos = waitForStart(startTime, spec.measurement());
         if (rollouts != null) {
           rollouts.start();

@@ -35,9 +35,9 @@ final class GenlockTarget implements Target {
   private final ClientOptions clientOptions;
   private final NettyNetwork network;
   private final EventLog events;
-  private final GenlockClient adminClient;
   private final ManifestCache manifests;
   private final List<GenlockClient> clients = new CopyOnWriteArrayList<>();
+  private @Nullable GenlockClient adminClient;
   private volatile @Nullable GenlockClient writingClient;
   private volatile Runnable afterMassRollback = () -> {};
 
@@ -52,13 +52,29 @@ final class GenlockTarget implements Target {
     this.addresses = addresses;
     this.network = network;
     this.events = events;
-    adminClient = GenlockClient.connect(addresses, clientOptions);
     // This client stands for the model files, which a model server reads at a low priority.
     EventLoop loaderLoop = network.createLoop("bench-manifests");
     loaderLoop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.BACKGROUND));
     GenlockClient loader = GenlockClient.create(addresses, clientOptions, network, loaderLoop);
     clients.add(loader);
-    manifests = new ManifestCache(adminClient, loader);
+    manifests = new ManifestCache(loader);
+  }
+
+  /**
+   * Fetches a manifest. A model server loads its first model like all later ones, so its first swap
+   * does not initialize the loader.
+   */
+  void loadFirstManifest() {
+    manifests.get(workload.getDeployments().getFirst().createManifest(_ -> 1).id()).join();
+  }
+
+  /** Connects at the first call, which a worker that only reads never makes. */
+  private synchronized GenlockClient getAdminClient() {
+    if (adminClient == null) {
+      adminClient = GenlockClient.connect(addresses, clientOptions);
+      clients.add(adminClient);
+    }
+    return adminClient;
   }
 
   /**
@@ -69,9 +85,9 @@ final class GenlockTarget implements Target {
     for (WorkloadView view : workload.getViews()) {
       if (view.isStreaming() && view.getEntity().spec().keyCount() == 1) {
         int keyspaceId =
-            new AdminCalls(adminClient).getSources(List.of(view)).getFirst().keyspaceId();
+            createAdminCalls().getSources(List.of(view)).getFirst().keyspaceId();
         byte[] key = view.getEntity().createKeyEncoder().apply(0);
-        return adminClient
+        return getAdminClient()
             .getAdminClient()
             .findPrimaryAddress(keyspaceId, KeyHash.compute(key, 0, key.length))
             .orElseThrow();
@@ -82,20 +98,20 @@ final class GenlockTarget implements Target {
   }
 
   AdminCalls createAdminCalls() {
-    return new AdminCalls(adminClient);
+    return new AdminCalls(getAdminClient());
   }
 
   DataReplacement createDataReplacement() {
-    return new DataReplacement(workload, adminClient, events);
+    return new DataReplacement(workload, getAdminClient(), events);
   }
 
   String eraseKeys() {
-    return DataErasure.eraseKeys(workload, adminClient.getErasureClient());
+    return DataErasure.eraseKeys(workload, getAdminClient().getErasureClient());
   }
 
   RolloutDriver createRolloutDriver() {
     return new RolloutDriver(
-        workload, new AdminCalls(adminClient), manifests, events, () -> afterMassRollback.run());
+        workload, createAdminCalls(), manifests, events, () -> afterMassRollback.run());
   }
 
   void setAfterMassRollback(Runnable action) {
@@ -135,7 +151,7 @@ final class GenlockTarget implements Target {
     Map<WorkloadView, Source> sources = new HashMap<>();
     List<WorkloadView> views =
         workload.getViews().stream().filter(WorkloadView::isStreaming).toList();
-    Iterator<SourceGeneration> resolved = new AdminCalls(adminClient).getSources(views).iterator();
+    Iterator<SourceGeneration> resolved = createAdminCalls().getSources(views).iterator();
     for (WorkloadView view : views) {
       SourceGeneration source = resolved.next();
       sources.put(
@@ -179,7 +195,6 @@ final class GenlockTarget implements Target {
   public void close() {
     events.close();
     clients.forEach(GenlockClient::close);
-    adminClient.close();
   }
 
   private GenlockClient createClient(EventLoop loop) {

@@ -19,14 +19,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * that another process created is fetched once. Thread-safe.
  */
 final class ManifestCache {
-  private final GenlockClient client;
   private final GenlockClient loader;
   private final Map<String, CompletableFuture<Manifest>> manifestsById = new ConcurrentHashMap<>();
 
   /** {@code loader} fetches the manifests that model servers ask for. */
-  ManifestCache(GenlockClient client, GenlockClient loader) {
+  ManifestCache(GenlockClient loader) {
     this.loader = loader;
-    this.client = client;
   }
 
   void add(Manifest manifest) {
@@ -43,10 +41,10 @@ final class ManifestCache {
   }
 
   /** Returns the active manifest of each deployment, by name. Blocks. */
-  Map<String, Manifest> fetchActive(List<WorkloadDeployment> deployments) {
+  Map<String, Manifest> fetchActive(AdminCalls admin, List<WorkloadDeployment> deployments) {
     List<String> names = deployments.stream().map(WorkloadDeployment::name).toList();
     Map<String, Manifest> active = new HashMap<>();
-    StatusReply status = client.callAdmin(new AdminRequest.GetStatus(List.of(), List.of(), names));
+    StatusReply status = admin.call(new AdminRequest.GetStatus(List.of(), List.of(), names));
     // Each query waits for a barrier, so one at a time would take a minute for 1,200 manifests.
     List<AdminRequest.GetManifest> requests =
         status.deployments().stream()
@@ -55,7 +53,7 @@ final class ManifestCache {
             .distinct()
             .map(AdminRequest.GetManifest::new)
             .toList();
-    new AdminCalls(client).callAll(requests).forEach(this::add);
+    admin.callAll(requests).forEach(this::add);
     for (StatusReply.Deployment deployment : status.deployments()) {
       String id = deployment.activeManifest();
       if (id != null) {

@@ -209,7 +209,7 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
   /** Creates the manifests that move {@code deployments} to {@code generations}. */
   private List<Manifest> createManifests(
       Map<WorkloadView, Integer> generations, List<WorkloadDeployment> deployments) {
-    Map<String, Manifest> active = manifests.fetchActive(deployments);
+    Map<String, Manifest> active = manifests.fetchActive(admin, deployments);
     List<Manifest> created =
         admin.createManifests(
             deployments,
