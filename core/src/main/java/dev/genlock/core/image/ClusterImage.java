@@ -90,7 +90,7 @@ public record ClusterImage(
                     view.toGeneration(
                         Objects.requireNonNull(newSources.get(view.sourceId())).definition()))
             .applyTo(base.views, ViewGeneration::id),
-        delta.deployments().applyTo(base.deployments, Deployment::name),
+        delta.deployments().applyTo(base.deployments),
         delta.nodes().applyTo(base.nodes, NodeInfo::id),
         delta.rosters().applyTo(base.rosters),
         delta.erasures().applyTo(base.erasures, Erasure::id),
@@ -114,7 +114,7 @@ public record ClusterImage(
         computeDelta(older.keyspaces, keyspaces),
         computeDelta(older.sources, sources),
         computeDelta(older.views, views).mapValues(ViewEntry::of),
-        computeDelta(older.deployments, deployments),
+        DeploymentDelta.create(older.deployments, computeDelta(older.deployments, deployments)),
         computeDelta(older.nodes, nodes),
         RosterDelta.create(older.rosters, computeDelta(older.rosters, rosters)),
         computeDelta(older.erasures, erasures),

@@ -13,7 +13,7 @@ public record ImageDelta(
     TableDelta<Integer, Keyspace> keyspaces,
     TableDelta<Integer, SourceGeneration> sources,
     TableDelta<Integer, ViewEntry> views,
-    TableDelta<String, Deployment> deployments,
+    DeploymentDelta deployments,
     TableDelta<String, NodeInfo> nodes,
     RosterDelta rosters,
     TableDelta<Long, Erasure> erasures,

@@ -90,7 +90,7 @@ public final class ImageEditor {
         keyspaces.toDelta(),
         sources.toDelta(),
         views.toDelta().mapValues(ViewEntry::of),
-        deployments.toDelta(),
+        DeploymentDelta.create(base.deployments(), deployments.toDelta()),
         nodes.toDelta(),
         RosterDelta.create(base.rosters(), rosters.toDelta()),
         erasures.toDelta(),

@@ -64,14 +64,7 @@ public final class ReplicatedCatalog implements Catalog {
 
   @Override
   public void onImageChanged(ClusterImage previous, ImageDelta delta) {
-    Map<String, Deployment> deployments = previous.deployments();
-    for (Deployment updated : delta.deployments().updated()) {
-      admissionFence.recordChange(
-          delta.epoch(), updated.name(), deployments.get(updated.name()), updated);
-    }
-    for (String name : delta.deployments().removed()) {
-      admissionFence.recordChange(delta.epoch(), name, deployments.get(name), null);
-    }
+    admissionFence.recordChanges(delta.epoch(), previous.deployments(), delta.deployments());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.genlock.store.serving;
 import dev.genlock.core.image.Route;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,12 +35,13 @@ final class LastReadTimes {
     return times;
   }
 
-  /** Keeps the manifests of {@code routes}, and the one that was read last. */
-  void retainManifests(String deployment, Stream<Route> routes) {
+  /** Keeps the manifests of the given routes, and the one that was read last. */
+  void retainManifests(String deployment, List<Route> admitted, List<Route> withdrawn) {
     Map<String, AtomicLong> times = timesByDeployment.get(deployment);
-    if (times != null) {
-      Set<String> ids =
-          routes.map(Route::manifestId).collect(Collectors.toCollection(HashSet::new));
+    if (times != null && times.size() > admitted.size() + withdrawn.size()) {
+      Set<String> ids = new HashSet<>();
+      admitted.forEach(route -> ids.add(route.manifestId()));
+      withdrawn.forEach(route -> ids.add(route.manifestId()));
       listTimes(deployment).entrySet().stream()
           .max(Map.Entry.comparingByValue())
           .ifPresent(last -> ids.add(last.getKey()));

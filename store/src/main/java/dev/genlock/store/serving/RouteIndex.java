@@ -5,6 +5,7 @@ import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.RouteChanges;
 import dev.genlock.core.image.ViewEntry;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.security.Principal;
@@ -72,7 +73,7 @@ final class RouteIndex {
     Set<String> deploymentNames = new LinkedHashSet<>();
     for (ImageDelta delta : deltas) {
       delta.views().addKeysTo(viewIds, ViewEntry::id);
-      delta.deployments().addKeysTo(deploymentNames, Deployment::name);
+      delta.deployments().addNamesTo(deploymentNames);
     }
     Update update = new Update(previousLease);
     boolean changesUsedView = false;
@@ -81,10 +82,7 @@ final class RouteIndex {
       update.updateView(viewId, image.views().get(viewId));
     }
     for (String name : deploymentNames) {
-      update.updateDeployment(name, listRoutes(previous, name), listRoutes(image, name));
-      if (!image.deployments().containsKey(name)) {
-        lastReadTimes.removeDeployment(name);
-      }
+      update.updateDeployment(name, previous.deployments().get(name), image.deployments().get(name));
     }
     if (changesUsedView) {
       for (Deployment deployment : image.deployments().values()) {
@@ -98,17 +96,6 @@ final class RouteIndex {
     }
     update.commitChanges(leaseNowNanos);
     return deploymentNames;
-  }
-
-  private static List<Route> listRoutes(ClusterImage image, String deploymentName) {
-    Deployment deployment = image.deployments().get(deploymentName);
-    return deployment == null ? List.of() : deployment.routes();
-  }
-
-  private static Map<Long, Route> indexRoutes(List<Route> routes) {
-    Map<Long, Route> routesById = new HashMap<>();
-    routes.forEach(route -> routesById.put(route.id(), route));
-    return routesById;
   }
 
   private View getView(int viewId) {
@@ -144,28 +131,26 @@ final class RouteIndex {
       refreshRoute(viewId, List.of(viewId), null, null, new AtomicLong());
     }
 
-    /** A route's id determines its views and roles, but an upgrade adds its feature masks. */
-    void updateDeployment(String name, List<Route> before, List<Route> after) {
-      lastReadTimes.retainManifests(name, Stream.concat(before.stream(), after.stream()));
-      Map<Long, Route> beforeById = indexRoutes(before);
-      Map<Long, Route> afterById = indexRoutes(after);
-      for (Route route : before) {
-        if (!afterById.containsKey(route.id())) {
-          for (int viewId : route.viewIds()) {
-            addRouteCount(viewId, -1);
-          }
-          withdrawRoute(route.id());
+    /** A route that changes but keeps its id is withdrawn, and replaced in the same update. */
+    void updateDeployment(String name, @Nullable Deployment before, @Nullable Deployment after) {
+      RouteChanges routeChanges = RouteChanges.between(before, after);
+      List<Route> removed = routeChanges.listRemoved(before);
+      for (Route route : removed) {
+        for (int viewId : route.viewIds()) {
+          addRouteCount(viewId, -1);
         }
+        withdrawRoute(route.id());
       }
-      for (Route route : after) {
-        if (!beforeById.containsKey(route.id())) {
-          for (int viewId : route.viewIds()) {
-            addRouteCount(viewId, 1);
-          }
+      for (Route route : routeChanges.added()) {
+        for (int viewId : route.viewIds()) {
+          addRouteCount(viewId, 1);
         }
-        if (!route.equals(beforeById.get(route.id()))) {
-          refreshRoute(name, route);
-        }
+        refreshRoute(name, route);
+      }
+      if (after == null) {
+        lastReadTimes.removeDeployment(name);
+      } else if (!removed.isEmpty()) {
+        lastReadTimes.retainManifests(name, after.routes(), removed);
       }
     }
 

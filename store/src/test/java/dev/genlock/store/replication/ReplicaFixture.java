@@ -2,6 +2,7 @@ package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.DeploymentDelta;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
@@ -287,7 +288,7 @@ final class ReplicaFixture implements AutoCloseable {
         createDelta(List.of()),
         createDelta(List.of()),
         createDelta(List.of()),
-        createDelta(List.of()),
+        DeploymentDelta.EMPTY,
         createDelta(nodes),
         RosterDelta.EMPTY,
         createDelta(List.of()),

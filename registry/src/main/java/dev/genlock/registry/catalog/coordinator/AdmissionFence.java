@@ -5,7 +5,9 @@ import dev.genlock.core.image.Route;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.host.CatalogHost;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Map;
+import dev.genlock.core.image.DeploymentDelta;
+import dev.genlock.core.image.RouteChanges;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,19 +30,33 @@ public final class AdmissionFence {
     this.host = host;
   }
 
-  /** Records the change of one deployment at {@code epoch}. Null means that it does not exist. */
-  public void recordChange(
-      long epoch, String name, @Nullable Deployment before, @Nullable Deployment after) {
+  /** Records {@code delta}, which changes the {@code previous} deployments at {@code epoch}. */
+  public void recordChanges(long epoch, Map<String, Deployment> previous, DeploymentDelta delta) {
     while (!epochsByRoute.isEmpty()
         && epochsByRoute.firstEntry().getValue() <= host.getFencedEpoch()) {
       epochsByRoute.pollFirstEntry();
     }
-    for (Route route : before == null ? List.<Route>of() : before.routes()) {
-      if (after == null || after.findRoute(route.manifestId()) == null) {
+    for (String name : delta.removed()) {
+      Deployment before = previous.get(name);
+      recordChange(epoch, name, before, RouteChanges.between(before, null));
+    }
+    for (Deployment after : delta.updated()) {
+      Deployment before = previous.get(after.name());
+      recordChange(epoch, after.name(), before, RouteChanges.between(before, after));
+    }
+    for (DeploymentDelta.Edit edit : delta.edits()) {
+      recordChange(epoch, edit.name(), previous.get(edit.name()), edit.routes());
+    }
+  }
+
+  private void recordChange(
+      long epoch, String name, @Nullable Deployment before, RouteChanges changes) {
+    for (Route route : changes.listRemoved(before)) {
+      if (changes.added().stream().map(Route::manifestId).noneMatch(route.manifestId()::equals)) {
         epochsByRoute.putLast(new RouteKey(name, route.manifestId()), epoch);
       }
     }
-    for (Route route : after == null ? List.<Route>of() : after.routes()) {
+    for (Route route : changes.added()) {
       Long revokedEpoch = epochsByRoute.remove(new RouteKey(name, route.manifestId()));
       if (revokedEpoch != null) {
         awaitedEpoch = Math.max(awaitedEpoch, revokedEpoch);
