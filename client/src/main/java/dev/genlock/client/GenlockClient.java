@@ -189,6 +189,7 @@ public final class GenlockClient implements AutoCloseable {
           Names.checkName("deployment", deployment);
           RouteKey key = new RouteKey(deployment, manifest.id());
           ReadPlan plan = ReadPlanCache.getPlan(manifest);
+          RolloutWarmup.startOnce(manifest);
           return context.submit(
               ErrorCode.UNAVAILABLE, future -> engine.openReader(key, plan, future));
         });

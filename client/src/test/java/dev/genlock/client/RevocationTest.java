@@ -2,11 +2,14 @@ package dev.genlock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.client.read.RoutePlan;
+import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +56,26 @@ class RevocationTest extends ClientFixture {
 
     assertThat(vector.getGeneration(0)).isEqualTo(3);
     assertThat(loop.getNanoTime() - startNanos).isLessThan(1_000_000);
+  }
+
+  @Test
+  void warmupReachesTheRefusalOfARevokedRead() {
+    assertThat(RolloutWarmup.runRevocation(manifest).getCode())
+        .isEqualTo(ErrorCode.MANIFEST_NOT_ADMITTED);
+  }
+
+  @Test
+  void reopenedManifestKeepsItsDecoders() {
+    FeatureReader reader = openReader();
+    var decoders = bindRoute(reader).decoders;
+    reader.close();
+
+    assertThat(bindRoute(openReader()).decoders).isSameAs(decoders);
+  }
+
+  private static RoutePlan bindRoute(FeatureReader reader) {
+    Topology topology = new Topology(List.of(), address -> null);
+    return reader.binding.bindRoute(reader.binding.route.state, topology);
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RequestFieldCodec;
 import dev.genlock.core.row.RowLayout;
+import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader reads, independent of the route: its features, and its views grouped by the key
- * that they share. Immutable.
+ * that they share. Thread-safe.
  */
 public final class ReadPlan {
   /**
@@ -97,6 +98,10 @@ public final class ReadPlan {
    * that is done by the thread that opens the reader and not on the loop.
    */
   private final Map<String, RowLayout> layouts;
+
+  // The newest layout and the one before it, to which a rollback returns.
+  private volatile @Nullable RouteLayout routeLayout;
+  private volatile @Nullable RouteLayout previousRouteLayout;
 
   private ReadPlan(
       Manifest manifest,
@@ -254,6 +259,21 @@ public final class ReadPlan {
     return new FeatureInfo(binding.alias(), binding.view(), selection.name, type);
   }
 
+  /** Returns the layout for {@code route}, or throws if it serves a generation outside the plan. */
+  RouteLayout getRouteLayout(RouteState route) {
+    RouteLayout newest = routeLayout;
+    if (newest != null && newest.matchesRoute(route)) {
+      return newest;
+    }
+    RouteLayout layout = previousRouteLayout;
+    if (layout == null || !layout.matchesRoute(route)) {
+      layout = new RouteLayout(this, route.views(), route.requestViewNumbers());
+    }
+    previousRouteLayout = newest;
+    routeLayout = layout;
+    return layout;
+  }
+
   RowLayout getLayout(AcceptedGeneration generation) {
     return Objects.requireNonNull(layouts.get(generation.fingerprint()));
   }
@@ -267,7 +287,7 @@ public final class ReadPlan {
     return column;
   }
 
-  /** Returns the plan of all features of {@code manifest}. */
+  /** Returns the plan of all features of {@code manifest}, prepared for its trained generations. */
   public static ReadPlan create(Manifest manifest) {
     Map<String, RowLayout> layouts = new HashMap<>();
     for (ViewBinding binding : manifest.views()) {
@@ -276,13 +296,18 @@ public final class ReadPlan {
             generation.fingerprint(), unused -> ReadPlanCache.getLayout(generation));
       }
     }
-    return new ReadPlan(
-        manifest,
-        layouts,
-        IntStream.range(0, manifest.requestViews().size())
-            .mapToObj(index -> RequestPlan.compile(manifest, index))
-            .toList(),
-        manifest.features().stream().map(feature -> createSelection(manifest, feature)).toList());
+    ReadPlan plan =
+        new ReadPlan(
+            manifest,
+            layouts,
+            IntStream.range(0, manifest.requestViews().size())
+                .mapToObj(index -> RequestPlan.compile(manifest, index))
+                .toList(),
+            manifest.features().stream()
+                .map(feature -> createSelection(manifest, feature))
+                .toList());
+    plan.routeLayout = RouteLayout.createTrained(plan);
+    return plan;
   }
 
   /**

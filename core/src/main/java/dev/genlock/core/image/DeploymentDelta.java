@@ -59,7 +59,8 @@ public record DeploymentDelta(
     for (Edit edit : edits) {
       Deployment before = Objects.requireNonNull(older.get(edit.name));
       List<Route> routes = edit.routes.applyTo(before.routes());
-      result = result.plus(before.name(), new Deployment(before.name(), edit.activeManifestId, routes));
+      result =
+          result.plus(before.name(), new Deployment(before.name(), edit.activeManifestId, routes));
     }
     return result;
   }

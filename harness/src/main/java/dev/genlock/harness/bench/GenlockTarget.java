@@ -84,8 +84,7 @@ final class GenlockTarget implements Target {
   @Nullable Address findFaultAddress() {
     for (WorkloadView view : workload.getViews()) {
       if (view.isStreaming() && view.getEntity().spec().keyCount() == 1) {
-        int keyspaceId =
-            createAdminCalls().getSources(List.of(view)).getFirst().keyspaceId();
+        int keyspaceId = createAdminCalls().getSources(List.of(view)).getFirst().keyspaceId();
         byte[] key = view.getEntity().createKeyEncoder().apply(0);
         return getAdminClient()
             .getAdminClient()

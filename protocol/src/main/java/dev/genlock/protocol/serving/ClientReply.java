@@ -66,7 +66,26 @@ public record ClientReply(long requestId, Body body) {
       TableDelta<String, CacheLocation> caches,
       List<RouteState> routes,
       boolean routesOmitted)
-      implements Body {}
+      implements Body {
+    /** Creates an update that changes only {@code routes}. */
+    public static Update ofRoutes(
+        String clusterId, long fromEpoch, long epoch, List<RouteState> routes) {
+      return new Update(
+          clusterId,
+          fromEpoch,
+          epoch,
+          new TableDelta<String, NodeInfo>(List.of(), List.of()),
+          new TableDelta<Integer, Keyspace>(List.of(), List.of()),
+          new TableDelta<Integer, ShardLocation>(List.of(), List.of()),
+          new TableDelta<String, CacheLocation>(List.of(), List.of()),
+          routes,
+          false);
+    }
+
+    public boolean changesTopology() {
+      return !(nodes.isEmpty() && keyspaces.isEmpty() && shards.isEmpty() && caches.isEmpty());
+    }
+  }
 
   /**
    * The node holds a lease on {@code epoch}.

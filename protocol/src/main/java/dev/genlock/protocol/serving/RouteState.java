@@ -1,6 +1,8 @@
 package dev.genlock.protocol.serving;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,15 @@ public record RouteState(
   }
 
   /** A served generation. */
-  public record View(int number, String fingerprint, int keyspaceId) {}
+  public record View(int number, String fingerprint, int keyspaceId) {
+    /** Returns the generations that {@code manifest} was trained on, each with keyspace 0. */
+    public static List<View> listTrained(Manifest manifest) {
+      return manifest.views().stream()
+          .map(ViewBinding::getTrainedGeneration)
+          .map(generation -> new View(generation.number(), generation.fingerprint(), 0))
+          .toList();
+    }
+  }
 
   /** The error that reads of the route must report. */
   public record Refusal(ErrorCode code, String message) {}

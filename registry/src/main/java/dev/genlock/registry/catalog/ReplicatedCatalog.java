@@ -1,7 +1,6 @@
 package dev.genlock.registry.catalog;
 
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Keyspace;
