@@ -31,9 +31,16 @@ final class FrameFormatter {
                       LittleEndian.getInt(frame, ReadFrames.REQUEST_ID_OFFSET),
                       LittleEndian.getLong(frame, ReadFrames.REQUEST_EPOCH_OFFSET));
           case FrameType.READ_REPLY -> formatReadReply(frame);
-          case FrameType.WRITE_REQUEST, FrameType.PING ->
+          case FrameType.WRITE_REQUEST,
+              FrameType.PING,
+              FrameType.RESOLVE_ROUTES,
+              FrameType.RELEASE_ROUTES ->
               ClientFrames.decodeRequest(frame, 0, frame.length).toString();
-          case FrameType.WRITE_REPLY, FrameType.PONG ->
+          case FrameType.WRITE_REPLY,
+              FrameType.PONG,
+              FrameType.ROUTES,
+              FrameType.ROUTE_UPDATE,
+              FrameType.DONE ->
               ClientFrames.decodeReply(frame, 0, frame.length).toString();
           case FrameType.REGISTRY_CLOCK -> "Clock";
           default -> "frame of type " + frame[0];

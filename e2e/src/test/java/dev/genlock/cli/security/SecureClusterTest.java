@@ -33,6 +33,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.security.ClientCredentials;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ReadFrames;
@@ -510,8 +511,7 @@ class SecureClusterTest {
                   shardId, view.sourceId(), new ClientRequest.ScanCursor(term, Long.MAX_VALUE));
           byte[] reply = raw.call(MessageCodec.encodeFrame(new ClientRequest(1, scan)));
           codes.add(
-              ((ClientReply.Failure)
-                      MessageCodec.decodeFrame(reply, 0, reply.length, ClientReply.class).body())
+              ((ClientReply.Failure) ClientFrames.decodeReply(reply, 0, reply.length).body())
                   .code());
         }
       }

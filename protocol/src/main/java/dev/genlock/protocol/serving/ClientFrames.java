@@ -9,12 +9,13 @@ import java.nio.ByteOrder;
 import java.util.function.Function;
 
 /**
- * Encodes and decodes the client messages other than reads. Writes ({@link WriteFrames}), pings and
- * their replies have binary layouts, because the cache misses of {@link MessageCodec} delay the
- * reads on the same loop. See journal/write-path.md.
+ * Encodes and decodes the client messages other than reads. Writes ({@link WriteFrames}), routes
+ * ({@link RouteFrames}), pings and their replies have binary layouts, because the cache misses of
+ * {@link MessageCodec} delay the reads on the same loop. See journal/write-path.md.
  *
  * <pre>
  * ping: u8 type, i64 requestId
+ * done: u8 type, i64 requestId
  * pong: u8 type, i64 requestId, i64 epoch, i64 updateEpoch, i64 clusterTimeMicros, i64 readsPerSecond
  * </pre>
  */
@@ -26,6 +27,12 @@ public final class ClientFrames {
   public static byte[] encodeRequest(ClientRequest request) {
     if (request.body() instanceof ClientRequest.Write write) {
       return WriteFrames.encodeRequest(request.requestId(), write);
+    }
+    if (request.body() instanceof ClientRequest.ResolveRoutes resolve) {
+      return RouteFrames.encodeResolve(request.requestId(), resolve);
+    }
+    if (request.body() instanceof ClientRequest.ReleaseRoutes release) {
+      return RouteFrames.encodeRelease(request.requestId(), release);
     }
     return request.body() instanceof ClientRequest.Ping
         ? startFrame(FrameType.PING, request.requestId(), 0).array()
@@ -44,51 +51,59 @@ public final class ClientFrames {
           .putLong(pong.readsPerSecond())
           .array();
     }
-    return MessageCodec.encodeFrame(reply);
+    if (reply.body() instanceof ClientReply.Routes routes) {
+      return RouteFrames.encodeRoutes(reply.requestId(), routes);
+    }
+    if (reply.body() instanceof ClientReply.Update update
+        && !update.changesTopology()
+        && !update.routesOmitted()) {
+      return RouteFrames.encodeUpdate(reply.requestId(), update);
+    }
+    return reply.body() instanceof ClientReply.Done
+        ? startFrame(FrameType.DONE, reply.requestId(), 0).array()
+        : MessageCodec.encodeFrame(reply);
   }
 
   /** Has the limits and checks of {@link MessageCodec#decodeRequest}. */
   public static ClientRequest decodeRequest(byte[] buffer, int offset, int length) {
-    return switch (buffer[offset]) {
-      case FrameType.WRITE_REQUEST ->
-          decodeFields(
-              buffer,
-              offset,
-              length,
-              frame -> new ClientRequest(frame.getLong(), WriteFrames.decodeRequest(frame)));
-      case FrameType.PING ->
-          decodeFields(
-              buffer,
-              offset,
-              length,
-              frame -> new ClientRequest(frame.getLong(), new ClientRequest.Ping()));
-      default ->
-          MessageCodec.decodeRequest(
-              FrameType.MESSAGE, buffer, offset, length, ClientRequest.class);
-    };
+    return buffer[offset] == FrameType.MESSAGE
+        ? MessageCodec.decodeRequest(FrameType.MESSAGE, buffer, offset, length, ClientRequest.class)
+        : decodeFields(buffer, offset, length, ClientFrames::decodeBinaryRequest);
+  }
+
+  private static ClientRequest decodeBinaryRequest(ByteBuffer frame) {
+    byte type = frame.get();
+    return new ClientRequest(
+        frame.getLong(),
+        switch (type) {
+          case FrameType.WRITE_REQUEST -> WriteFrames.decodeRequest(frame);
+          case FrameType.PING -> new ClientRequest.Ping();
+          case FrameType.RESOLVE_ROUTES -> RouteFrames.decodeResolve(frame);
+          case FrameType.RELEASE_ROUTES -> RouteFrames.decodeRelease(frame);
+          default -> throw GenlockException.invalidArgument("no request has frame type " + type);
+        });
   }
 
   public static ClientReply decodeReply(byte[] buffer, int offset, int length) {
-    return switch (buffer[offset]) {
-      case FrameType.WRITE_REPLY ->
-          decodeFields(
-              buffer,
-              offset,
-              length,
-              frame -> new ClientReply(frame.getLong(), WriteFrames.decodeReply(frame)));
-      case FrameType.PONG ->
-          decodeFields(
-              buffer,
-              offset,
-              length,
-              frame ->
-                  new ClientReply(
-                      frame.getLong(),
-                      new ClientReply.Pong(
-                          frame.getLong(), frame.getLong(), frame.getLong(), frame.getLong())));
-      default ->
-          MessageCodec.decodeReply(FrameType.MESSAGE, buffer, offset, length, ClientReply.class);
-    };
+    return buffer[offset] == FrameType.MESSAGE
+        ? MessageCodec.decodeReply(FrameType.MESSAGE, buffer, offset, length, ClientReply.class)
+        : decodeFields(buffer, offset, length, ClientFrames::decodeBinaryReply);
+  }
+
+  private static ClientReply decodeBinaryReply(ByteBuffer frame) {
+    byte type = frame.get();
+    return new ClientReply(
+        frame.getLong(),
+        switch (type) {
+          case FrameType.WRITE_REPLY -> WriteFrames.decodeReply(frame);
+          case FrameType.PONG ->
+              new ClientReply.Pong(
+                  frame.getLong(), frame.getLong(), frame.getLong(), frame.getLong());
+          case FrameType.ROUTES -> RouteFrames.decodeRoutes(frame);
+          case FrameType.ROUTE_UPDATE -> RouteFrames.decodeUpdate(frame);
+          case FrameType.DONE -> new ClientReply.Done();
+          default -> throw GenlockException.invalidArgument("no reply has frame type " + type);
+        });
   }
 
   /** Returns a frame with room for {@code fieldBytes} after its type and request id. */
@@ -99,10 +114,10 @@ public final class ClientFrames {
         .putLong(requestId);
   }
 
-  /** Decodes the bytes after the frame type, all of which {@code decoder} must read. */
+  /** Decodes a frame, all of whose bytes {@code decoder} must read. */
   private static <T> T decodeFields(
       byte[] buffer, int offset, int length, Function<ByteBuffer, T> decoder) {
-    ByteBuffer frame = ByteBuffer.wrap(buffer, offset + 1, length - 1);
+    ByteBuffer frame = ByteBuffer.wrap(buffer, offset, length);
     T message;
     try {
       message = decoder.apply(frame.order(ByteOrder.LITTLE_ENDIAN));

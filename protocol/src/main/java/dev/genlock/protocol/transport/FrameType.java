@@ -15,6 +15,11 @@ public final class FrameType {
   public static final byte WRITE_REPLY = 6;
   public static final byte PING = 7;
   public static final byte PONG = 8;
+  public static final byte RESOLVE_ROUTES = 9;
+  public static final byte RELEASE_ROUTES = 10;
+  public static final byte ROUTES = 11;
+  public static final byte ROUTE_UPDATE = 12;
+  public static final byte DONE = 13;
 
   /** A clock reading between registry nodes. */
   public static final byte REGISTRY_CLOCK = 16;

@@ -3,12 +3,15 @@ package dev.genlock.protocol.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.serving.ClientRequest.Write;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
 import dev.genlock.protocol.serving.ClientRequest.Writer;
+import dev.genlock.protocol.transport.FrameType;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,43 @@ class ClientFramesTest {
             .isEqualTo(new ClientReply(value, body));
       }
     }
+  }
+
+  @Test
+  void routeMessagesDecodeToWhatWasEncoded() {
+    RouteKey key = new RouteKey("café", "m".repeat(5000));
+    List<RouteState.View> views =
+        List.of(new RouteState.View(1, "f", 2), new RouteState.View(3, "", 4));
+    RouteState active = new RouteState(key, 5, null, -6, views, List.of(7, 8), null, null);
+    RouteState.Refusal refusal = new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, "revoked");
+    List<RouteState> states =
+        List.of(new RouteState(key, 9, "a", 0, List.of(), refusal).withReplacement(active), active);
+
+    assertRoundTrip(new ClientRequest(1, new ClientRequest.ResolveRoutes(List.of(key, key), 2)));
+    assertRoundTrip(new ClientRequest(1, new ClientRequest.ReleaseRoutes(List.of(key))));
+    for (ClientReply.Body body :
+        List.of(new ClientReply.Routes(states), ClientReply.Update.ofRoutes("c", 1, 2, states))) {
+      byte[] frame = ClientFrames.encodeReply(new ClientReply(4, body));
+      assertThat(frame[0]).isNotEqualTo(FrameType.MESSAGE);
+      assertThat(ClientFrames.decodeReply(addPadding(frame), 3, frame.length))
+          .isEqualTo(new ClientReply(4, body));
+    }
+  }
+
+  @Test
+  void malformedRouteRequestsAreRefused() {
+    RouteKey key = new RouteKey("eta", "m");
+    byte[] frame = encodeRelease(List.of(key));
+    for (int length = 1; length < frame.length; length++) {
+      assertRefused(Arrays.copyOf(frame, length), "bytes");
+    }
+    assertRefused(replaceByte(frame, 12, 0x80), "a length is -");
+    assertRefused(replaceByte(frame, 0, FrameType.ROUTES), "no request has frame type 11");
+    assertRefused(encodeRelease(Collections.nCopies(100_001, key)), "keys has 100001 elements");
+  }
+
+  private static byte[] encodeRelease(List<RouteKey> keys) {
+    return ClientFrames.encodeRequest(new ClientRequest(1, new ClientRequest.ReleaseRoutes(keys)));
   }
 
   @Test

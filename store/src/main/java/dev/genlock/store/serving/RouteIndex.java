@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +81,8 @@ final class RouteIndex {
       update.updateView(viewId, image.views().get(viewId));
     }
     for (String name : deploymentNames) {
-      update.updateDeployment(name, previous.deployments().get(name), image.deployments().get(name));
+      update.updateDeployment(
+          name, previous.deployments().get(name), image.deployments().get(name));
     }
     if (changesUsedView) {
       for (Deployment deployment : image.deployments().values()) {

@@ -275,10 +275,7 @@ final class Subscriptions {
     ClientReply.Update update = getUpdateFrom(subscription.sentTopology);
     if (!routes.isEmpty()) {
       client.send(new ClientReply(0, withRoutes(update, routes)));
-    } else if (update.nodes().isEmpty()
-        && update.keyspaces().isEmpty()
-        && update.shards().isEmpty()
-        && update.caches().isEmpty()) {
+    } else if (!update.changesTopology()) {
       return;
     } else {
       client.sendFrame(
