@@ -125,7 +125,10 @@ final class ImageReceiver {
       if (delta.epoch() > previousEpoch && delta.fromEpoch() == 0) {
         history.clear();
       } else if (delta.epoch() > previousEpoch) {
-        history.record(delta, 1L + delta.deployments().updated().size(), Long.MAX_VALUE);
+        history.record(
+            delta,
+            1L + delta.deployments().updated().size() + delta.deployments().edits().size(),
+            Long.MAX_VALUE);
       }
     }
     received = next;

@@ -1,13 +1,13 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.DeploymentDelta;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.RouteChanges;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.host.CatalogHost;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.genlock.core.image.DeploymentDelta;
-import dev.genlock.core.image.RouteChanges;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
