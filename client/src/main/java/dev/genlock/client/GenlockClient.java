@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 public final class GenlockClient implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+  private final List<Address> addresses;
+  private final Network network;
   private final ClientContext context;
   private final ClientEngine engine;
   private final AdminClient admin;
@@ -53,14 +55,16 @@ public final class GenlockClient implements AutoCloseable {
 
   private GenlockClient(
       List<Address> addresses,
-      ClientOptions options,
+      ClientContext context,
       Network network,
-      EventLoop loop,
       @Nullable NettyNetwork ownedNetwork) {
     if (addresses.isEmpty()) {
       throw GenlockException.invalidArgument("addresses is empty; name at least one store node");
     }
-    this.context = new ClientContext(loop, options);
+    ClientOptions options = context.options;
+    this.addresses = List.copyOf(addresses);
+    this.network = network;
+    this.context = context;
     this.engine =
         new ClientEngine(
             addresses,
@@ -73,7 +77,7 @@ public final class GenlockClient implements AutoCloseable {
     this.writeRecorder = new WriteRecorder(context, admin);
     this.correctionPreparer = new CorrectionPreparer(admin, bulk);
     this.ownedNetwork = ownedNetwork;
-    loop.execute(engine::start);
+    context.loop.execute(engine::start);
   }
 
   /** Connects to the cluster of the store nodes in {@code host:port,host:port}. */
@@ -96,7 +100,7 @@ public final class GenlockClient implements AutoCloseable {
     NettyNetwork network = new NettyNetwork();
     try {
       EventLoop loop = network.createLoop("genlock-client");
-      GenlockClient client = new GenlockClient(addresses, options, network, loop, network);
+      GenlockClient client = new GenlockClient(addresses, new ClientContext(loop, options, null), network, network);
       client.context.await(client::whenConnected);
       return client;
     } catch (RuntimeException e) {
@@ -111,7 +115,17 @@ public final class GenlockClient implements AutoCloseable {
    */
   public static GenlockClient create(
       List<Address> addresses, ClientOptions options, Network network, EventLoop loop) {
-    return new GenlockClient(addresses, options, network, loop, null);
+    return new GenlockClient(addresses, new ClientContext(loop, options, null), network, null);
+  }
+
+  /**
+   * Starts another client of this cluster on {@code loop}, so that reads made there need no thread
+   * hand-off. Reads of either see the changes made through the other. Only this client counts as a
+   * process that uses a manifest, so it must open each route that the new one opens.
+   */
+  public GenlockClient createSecondaryClient(EventLoop loop) {
+    return new GenlockClient(
+        addresses, new ClientContext(loop, context.options, context), network, null);
   }
 
   /** Completes once the client is connected, or fails after the request timeout. */

@@ -34,6 +34,7 @@ import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.http.TransferLimit;
 import dev.genlock.gateway.http.UpgradeFilter;
 import dev.genlock.gateway.monitoring.MonitoringRoutes;
+import dev.genlock.gateway.read.ReadLoops;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.write.WriterCache;
 import dev.genlock.protocol.netty.NettyNetwork;
@@ -50,7 +51,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A running gateway. It owns one {@link GenlockClient} and one Armeria server, and has no durable
+ * A running gateway. It owns its clients and one Armeria server, and has no durable
  * state, so any number of gateways can serve a cluster.
  *
  * <p>Each API registers its own routes in {@link #createServer} and shares the {@link ReaderCache}.
@@ -84,6 +85,7 @@ public final class GatewayServer implements AutoCloseable {
   private final ScheduledExecutorService sampler =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final GenlockClient client;
+  private final ReadLoops loops;
   private final Server server;
 
   private GatewayServer(GatewaySettings settings, InetSocketAddress address) {
@@ -95,6 +97,7 @@ public final class GatewayServer implements AutoCloseable {
             network,
             network.createLoop("genlock-gateway-client"));
     NodeCredentials.useClusterTime(settings.credentials(), client::getClusterTimeMicros);
+    loops = new ReadLoops(network, client);
     server = createServer(address, settings.credentials());
     long intervalMillis = LatencyHistory.SAMPLE_INTERVAL.toMillis();
     var _ =
@@ -126,6 +129,7 @@ public final class GatewayServer implements AutoCloseable {
   private Server createServer(InetSocketAddress address, @Nullable NodeCredentials credentials) {
     ServerBuilder builder =
         Server.builder()
+            .workerGroup(loops.createGroup(), false)
             .maxNumConnections(MAX_CONNECTION_COUNT)
             .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
             .http2MaxResetFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
@@ -156,7 +160,7 @@ public final class GatewayServer implements AutoCloseable {
     }
     MemoryBudget budget = new MemoryBudget(HEAP_BYTES / 2, HEAP_BYTES / 4 * 3);
     Router router = new Router(builder, meters, budget);
-    ReaderCache readers = new ReaderCache(client);
+    ReaderCache readers = new ReaderCache(loops);
     WriterCache writers = new WriterCache(client);
     new AdminRoutes(client).register(router);
     new SourceRoutes(client, writers).register(router);
@@ -178,7 +182,7 @@ public final class GatewayServer implements AutoCloseable {
         service -> service.decorate(new GrpcMemoryLimit(budget)));
     latency.register(router);
     ConsoleFiles.register(builder);
-    new MonitoringRoutes(client, meters).register(builder);
+    new MonitoringRoutes(loops, meters).register(builder);
     return builder.build();
   }
 
@@ -206,7 +210,7 @@ public final class GatewayServer implements AutoCloseable {
 
   /** Returns whether the gateway is connected to a store node that holds a lease. */
   public boolean isReady() {
-    return client.isConnected();
+    return loops.isConnected();
   }
 
   /** Returns once the requests in progress have their replies, or after {@link #DRAIN_TIMEOUT}. */
@@ -215,7 +219,7 @@ public final class GatewayServer implements AutoCloseable {
     draining.start();
     server.stop().join();
     sampler.shutdownNow();
-    client.close();
+    loops.close();
     network.close();
     meters.close();
   }

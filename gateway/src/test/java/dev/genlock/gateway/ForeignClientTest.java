@@ -40,7 +40,7 @@ class ForeignClientTest {
       var update =
           (ClientReply.Update)
               decodeReply(
-                  exchangeFrames(cluster, "other", encodeRequest(new ClientRequest.Subscribe())));
+                  exchangeFrames(cluster, "other", encodeRequest(new ClientRequest.Subscribe(true))));
       assertThat(
               decodeReply(
                   exchangeFrames(

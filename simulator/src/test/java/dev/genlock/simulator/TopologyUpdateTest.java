@@ -126,7 +126,7 @@ class TopologyUpdateTest {
               .network
               .attach(process)
               .connect(cluster.storeServers.getFirst().getClientAddress(), loop, this);
-      sendRequest(new ClientRequest.Subscribe());
+      sendRequest(new ClientRequest.Subscribe(true));
     }
 
     void sendRequest(ClientRequest.Body body) {

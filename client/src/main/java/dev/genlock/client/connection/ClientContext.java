@@ -26,8 +26,11 @@ public final class ClientContext {
   public final ClientOptions options;
   public final ClientClock clock;
 
+  /** Whether this client shares the required epoch of another, which stands for the process. */
+  public final boolean isSecondary;
+
   private final AtomicLong newestEpoch = new AtomicLong();
-  private final AtomicLong requiredEpoch = new AtomicLong();
+  private final AtomicLong requiredEpoch;
 
   private final Map<CompletableFuture<?>, ErrorCode> codesOnClose = new LinkedHashMap<>();
 
@@ -35,14 +38,17 @@ public final class ClientContext {
   private volatile boolean closed;
   private volatile @Nullable String expectedClusterId;
 
-  public ClientContext(EventLoop loop, ClientOptions options) {
+  /** Creates the context of a secondary client of {@code primary}, unless that is null. */
+  public ClientContext(EventLoop loop, ClientOptions options, @Nullable ClientContext primary) {
+    isSecondary = primary != null;
+    requiredEpoch = primary == null ? new AtomicLong() : primary.requiredEpoch;
     this.loop = loop;
     this.options = options;
     clock = new ClientClock(loop);
   }
 
   public long getNewestEpoch() {
-    return newestEpoch.get();
+    return Math.max(newestEpoch.get(), requiredEpoch.get());
   }
 
   public void observeEpoch(long epoch) {
@@ -54,7 +60,6 @@ public final class ClientContext {
   }
 
   public void requireEpoch(long epoch) {
-    observeEpoch(epoch);
     requiredEpoch.accumulateAndGet(epoch, Math::max);
   }
 

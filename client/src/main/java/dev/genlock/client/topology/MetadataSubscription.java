@@ -133,7 +133,7 @@ public final class MetadataSubscription {
     long timeoutNanos =
         Math.min(MAX_SUBSCRIBE_TIMEOUT_NANOS, PING_TIMEOUT_NANOS * (1 + failureCount / 3));
     send(
-        new ClientRequest.Subscribe(),
+        new ClientRequest.Subscribe(!context.isSecondary),
         timeoutNanos,
         ClientReply.Update.class,
         update -> {

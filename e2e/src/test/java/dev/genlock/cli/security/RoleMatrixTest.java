@@ -370,7 +370,7 @@ class RoleMatrixTest {
           try (RawConnection connection = connectToStore(credentials)) {
             byte[] frame = encodeRequest(new ClientRequest.ExpectCluster("other"));
             connection.sendBytes(frame.length, frame);
-            return isDenied(connection, new ClientRequest.Subscribe());
+            return isDenied(connection, new ClientRequest.Subscribe(true));
           }
         };
     rows.add(new Row("Subscribe", "Subscribe", Access.ANY, subscriber));

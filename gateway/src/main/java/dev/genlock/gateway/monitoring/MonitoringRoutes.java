@@ -11,6 +11,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.ErrorReplies;
+import dev.genlock.gateway.read.ReadLoops;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -28,12 +29,14 @@ public final class MonitoringRoutes {
   /** A gateway refuses the rows that are within its skew of their {@code max_staleness}. */
   private static final long MAX_HEALTHY_SKEW_MILLIS = 5000;
 
+  private final ReadLoops loops;
   private final GenlockClient client;
   private final PrometheusMeterRegistry meters;
   private final ClusterMetrics clusterMetrics;
 
-  public MonitoringRoutes(GenlockClient client, PrometheusMeterRegistry meters) {
-    this.client = client;
+  public MonitoringRoutes(ReadLoops loops, PrometheusMeterRegistry meters) {
+    this.loops = loops;
+    client = loops.listClients().getFirst();
     this.meters = meters;
     clusterMetrics = new ClusterMetrics(client, meters);
   }
@@ -77,7 +80,7 @@ public final class MonitoringRoutes {
                   .formatted(Math.abs(skewMillis), skewMillis > 0 ? "ahead of" : "behind"))
           .toHttpResponse();
     }
-    return client.isConnected()
+    return loops.isConnected()
         ? HttpResponse.of(HttpStatus.OK, MediaType.JSON, "{\"status\":\"ready\"}")
         : ErrorReplies.create(ErrorCode.UNAVAILABLE, "no store node with a lease is connected")
             .toHttpResponse();
@@ -86,8 +89,12 @@ public final class MonitoringRoutes {
   private void registerCounter(String name, ToDoubleFunction<ClientCounters> counter) {
     FunctionCounter.builder(
             "genlock.gateway." + name,
-            client,
-            source -> counter.applyAsDouble(source.getCounters()))
+            loops,
+            source ->
+                source.listClients().stream()
+                    .map(GenlockClient::getCounters)
+                    .mapToDouble(counter)
+                    .sum())
         .register(meters);
   }
 }

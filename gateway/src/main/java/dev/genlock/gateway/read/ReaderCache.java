@@ -12,7 +12,9 @@ import dev.genlock.core.heap.RetainedSize;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +43,20 @@ public final class ReaderCache {
 
   private record Key(String deployment, String manifestId) {}
 
+  /** The readers of one route, by client. That of the main client is always open. */
+  private static final class Entry {
+    final FeatureReader mainReader;
+    final AtomicReferenceArray<@Nullable FeatureReader> readers;
+
+    Entry(FeatureReader mainReader, int clientCount) {
+      this.mainReader = mainReader;
+      readers = new AtomicReferenceArray<>(clientCount);
+      readers.set(0, mainReader);
+    }
+  }
+
+  private final ReadLoops loops;
+  private final List<GenlockClient> clients;
   private final GenlockClient client;
   private final Map<String, CompletableFuture<Manifest>> manifestFetches =
       new ConcurrentHashMap<>();
@@ -52,21 +68,23 @@ public final class ReaderCache {
           .<String, Manifest>weigher((id, manifest) -> (int) RetainedSize.measureBytes(manifest))
           .evictionListener((id, manifest, cause) -> closeReaders(id))
           .build();
-  private final Cache<Key, FeatureReader> readers =
+  private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
           .maximumWeight(MAX_READER_BYTES)
-          .<Key, FeatureReader>weigher((key, reader) -> estimateReaderBytes(reader))
+          .<Key, Entry>weigher((key, entry) -> estimateEntryBytes(entry))
           .expireAfterAccess(IDLE_TIMEOUT)
           .scheduler(Scheduler.systemScheduler())
-          .evictionListener((key, reader, cause) -> scheduleClose(reader))
+          .evictionListener((key, entry, cause) -> scheduleClose(entry))
           .build();
 
-  public ReaderCache(GenlockClient client) {
-    this.client = client;
+  public ReaderCache(ReadLoops loops) {
+    this.loops = loops;
+    clients = loops.listClients();
+    client = clients.getFirst();
   }
 
   /**
-   * Returns a reader for one request. The caller must not close it. Unless {@code mayBlock}, it
+   * Returns a reader on the client of the calling loop, for one request. The caller must not close it. Unless {@code mayBlock}, it
    * returns null instead of opening or selecting.
    *
    * @param selection null for all features
@@ -80,8 +98,9 @@ public final class ReaderCache {
       return findSelection(deployment, manifestId, selection, mayBlock);
     }
     Key key = new Key(deployment, manifestId);
-    FeatureReader cached = readers.getIfPresent(key);
-    return cached != null || !mayBlock ? cached : openReader(key);
+    Entry entry = entries.getIfPresent(key);
+    FeatureReader cached = entry == null ? null : entry.readers.get(loops.getClientIndex());
+    return cached != null || !mayBlock ? cached : openReader(key, entry);
   }
 
   /** Like {@link #findReader}, for any kind of selection. */
@@ -92,22 +111,38 @@ public final class ReaderCache {
   }
 
   /** Opens outside the cache's lock, so that a slow registry delays no other deployment. */
-  private FeatureReader openReader(Key key) {
+  private FeatureReader openReader(Key key, @Nullable Entry cachedEntry) {
     Names.checkName("deployment", key.deployment());
-    FeatureReader reader;
     try {
-      reader = client.openReader(key.deployment(), getManifest(key));
+      Entry entry = cachedEntry == null ? openEntry(key) : cachedEntry;
+      int index = loops.getClientIndex();
+      FeatureReader reader =
+          clients.get(index).openReader(key.deployment(), entry.mainReader.getManifest());
+      FeatureReader concurrent = entry.readers.compareAndExchange(index, null, reader);
+      if (concurrent != null) {
+        reader.close();
+        return concurrent;
+      }
+      if (!entry.equals(entries.getIfPresent(key))) {
+        // The entry was evicted meanwhile, and may have been closed without this reader.
+        scheduleClose(entry);
+      }
+      return reader;
     } catch (GenlockException e) {
       if (key.manifestId().length() <= MAX_REPORTED_ID_LENGTH) {
         client.recordUnopenedRead(key.deployment(), key.manifestId());
       }
       throw e;
     }
-    FeatureReader concurrent = readers.asMap().putIfAbsent(key, reader);
+  }
+
+  private Entry openEntry(Key key) {
+    Entry entry = new Entry(client.openReader(key.deployment(), getManifest(key)), clients.size());
+    Entry concurrent = entries.asMap().putIfAbsent(key, entry);
     if (concurrent == null) {
-      return reader;
+      return entry;
     }
-    reader.close();
+    entry.mainReader.close();
     return concurrent;
   }
 
@@ -149,28 +184,35 @@ public final class ReaderCache {
 
   /** A reader retains its manifest. */
   private void closeReaders(@Nullable String manifestId) {
-    for (Key key : readers.asMap().keySet()) {
+    for (Key key : entries.asMap().keySet()) {
       if (key.manifestId().equals(manifestId)) {
-        scheduleClose(readers.asMap().remove(key));
+        scheduleClose(entries.asMap().remove(key));
       }
     }
   }
 
-  private static int estimateReaderBytes(FeatureReader reader) {
-    return (int)
-        Math.max(
-            MAX_READER_BYTES / MAX_READER_COUNT,
-            (long) READER_BYTES_PER_FEATURE * reader.getFeatures().size());
+  private static int estimateEntryBytes(Entry entry) {
+    long featureCount = (long) entry.mainReader.getFeatures().size() * entry.readers.length();
+    return Math.clamp(
+        READER_BYTES_PER_FEATURE * featureCount,
+        (int) (MAX_READER_BYTES / MAX_READER_COUNT),
+        Integer.MAX_VALUE);
   }
 
-  private void scheduleClose(@Nullable FeatureReader reader) {
-    if (reader != null) {
+  private void scheduleClose(@Nullable Entry entry) {
+    if (entry != null) {
       CompletableFuture.delayedExecutor(CLOSE_DELAY_SECONDS, TimeUnit.SECONDS)
-          .execute(
-              () -> {
-                reader.close();
-                selections.removeReader(reader);
-              });
+          .execute(() -> closeEntry(entry));
+    }
+  }
+
+  private void closeEntry(Entry entry) {
+    for (int index = 0; index < entry.readers.length(); index++) {
+      FeatureReader reader = entry.readers.get(index);
+      if (reader != null) {
+        reader.close();
+        selections.removeReader(reader);
+      }
     }
   }
 }

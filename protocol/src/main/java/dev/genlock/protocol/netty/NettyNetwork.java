@@ -17,6 +17,10 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -29,7 +33,9 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -158,6 +164,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     ChannelFactory<Channel> factory =
         () -> configureChannel(useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
     return new Bootstrap().group(((NettyEventLoop) loop).getExecutor()).channelFactory(factory);
+  }
+
+  /** Returns {@code loops} as the group of another Netty server, which must not shut it down. */
+  public static EventLoopGroup createGroup(List<EventLoop> loops) {
+    Iterator<EventLoop> remainingLoops = loops.iterator();
+    return new MultiThreadIoEventLoopGroup(loops.size(), NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory ioHandlerFactory, Object... arguments) {
+        return ((NettyEventLoop) remainingLoops.next()).getExecutor();
+      }
+    };
   }
 
   private void openChannel(

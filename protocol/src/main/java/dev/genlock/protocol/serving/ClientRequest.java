@@ -46,8 +46,10 @@ public record ClientRequest(long requestId, Body body) {
   /**
    * Makes this node the client's source of updates. The reply is a whole {@link
    * ClientReply.Update}, and further updates follow with request id 0. Refused without a lease.
+   *
+   * @param countsAsProcess false if another client of the process holds the same routes open
    */
-  public record Subscribe() implements Body {}
+  public record Subscribe(boolean countsAsProcess) implements Body {}
 
   /**
    * The first frame of a connection. It has no reply. A node of another cluster then refuses every

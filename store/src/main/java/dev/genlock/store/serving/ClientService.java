@@ -297,7 +297,10 @@ public final class ClientService {
     switch (body) {
       case ClientRequest.Write _, ClientRequest.ExpectCluster _, ClientRequest.Proxy _ ->
           throw new IllegalStateException("ClientConnection handles " + body);
-      case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
+      case ClientRequest.Subscribe subscribe -> {
+        client.subscription.countsAsProcess = subscribe.countsAsProcess();
+        reply.accept(subscriptions.subscribe(client));
+      }
       case ClientRequest.Ping _, ClientRequest.RenewLease _ ->
           reply.accept(
               new ClientReply.Pong(

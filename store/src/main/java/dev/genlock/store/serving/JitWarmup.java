@@ -46,7 +46,7 @@ public final class JitWarmup implements FrameHandler {
   private static final List<ClientRequest.Body> MESSAGES =
       List.of(
           new ClientRequest.Ping(),
-          new ClientRequest.Subscribe(),
+          new ClientRequest.Subscribe(true),
           new ClientRequest.ReleaseRoutes(List.of(new RouteKey("warmup", "warmup"))),
           new ClientRequest.Write(
               0, 0, 0, ClientRequest.WriteKind.PUSH, null, true, new byte[1024]));

@@ -26,6 +26,7 @@ final class Subscription {
   /** The topology of {@link #updateEpoch}. */
   ClientTopology sentTopology = ClientTopology.EMPTY;
 
+  boolean countsAsProcess = true;
   boolean closed;
 
   void recordUpdate(ClientTopology topology) {

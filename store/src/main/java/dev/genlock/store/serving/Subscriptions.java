@@ -196,9 +196,11 @@ final class Subscriptions {
             clientsByKey.get(new RouteKey(name, route.manifestId()));
         if (routeClients != null) {
           long lastReadMicros = Objects.requireNonNullElse(times.remove(route.manifestId()), 0L);
+          long processCount =
+              routeClients.stream().filter(client -> client.subscription.countsAsProcess).count();
           uses.add(
               new NodeStatus.RouteUse(
-                  name, route.manifestId(), routeClients.size(), lastReadMicros));
+                  name, route.manifestId(), (int) processCount, lastReadMicros));
         }
       }
       if (lastReadNames.contains(name)) {
