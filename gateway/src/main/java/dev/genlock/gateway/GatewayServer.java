@@ -28,7 +28,9 @@ import dev.genlock.gateway.grpc.GrpcMemoryLimit;
 import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.Draining;
 import dev.genlock.gateway.http.ErrorReplies;
+import dev.genlock.gateway.http.Http1HandlerInstaller;
 import dev.genlock.gateway.http.MemoryBudget;
+import dev.genlock.gateway.http.RepeatedReadHandler;
 import dev.genlock.gateway.http.OriginCheck;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.http.TransferLimit;
@@ -44,6 +46,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -58,11 +61,6 @@ import org.jspecify.annotations.Nullable;
  * The origin check, authentication and the body limit apply to every service of the server.
  */
 public final class GatewayServer implements AutoCloseable {
-  /**
-   * Above two consecutive client deadlines, so that the client's more precise error comes first.
-   */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(70);
-
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final int MAX_CONNECTION_COUNT = Math.clamp(HEAP_BYTES / (256 << 10), 1, 50_000);
@@ -127,27 +125,35 @@ public final class GatewayServer implements AutoCloseable {
   }
 
   private Server createServer(InetSocketAddress address, @Nullable NodeCredentials credentials) {
+    TransferLimit transferLimit = new TransferLimit(HEAP_BYTES / 4);
+    Authentication authentication =
+        new Authentication(
+            NodeCredentials.getAuthenticator(credentials),
+            credentials != null,
+            path -> path.equals("/health") || ConsoleFiles.isConsolePath(path));
     ServerBuilder builder =
         Server.builder()
             .workerGroup(loops.createGroup(), false)
             .maxNumConnections(MAX_CONNECTION_COUNT)
             .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
             .http2MaxResetFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
-            .childChannelPipelineCustomizer(UpgradeFilter::install)
+            .childChannelPipelineCustomizer(
+                pipeline ->
+                    pipeline.addFirst(
+                        new Http1HandlerInstaller(
+                            List.of(
+                                new UpgradeFilter(),
+                                new RepeatedReadHandler(authentication, transferLimit, draining)))))
             .gracefulShutdownTimeout(QUIET_PERIOD, DRAIN_TIMEOUT)
             .defaultHostname("genlock")
             .disableServerHeader()
             .maxRequestLength(Router.MAX_BODY_SIZE)
-            .requestTimeout(REQUEST_TIMEOUT)
+            .requestTimeout(Router.REQUEST_TIMEOUT)
             .idleTimeout(IDLE_TIMEOUT)
             .unloggedExceptionsReportInterval(Duration.ZERO)
             .errorHandler(new ErrorReplies())
-            .decorator(new TransferLimit(HEAP_BYTES / 4))
-            .decorator(
-                new Authentication(
-                    NodeCredentials.getAuthenticator(credentials),
-                    credentials != null,
-                    path -> path.equals("/health") || ConsoleFiles.isConsolePath(path)))
+            .decorator(transferLimit)
+            .decorator(authentication)
             .decorator(new OriginCheck(address.getAddress().isLoopbackAddress()))
             .decorator(draining);
     if (credentials == null) {
@@ -216,8 +222,11 @@ public final class GatewayServer implements AutoCloseable {
   /** Returns once the requests in progress have their replies, or after {@link #DRAIN_TIMEOUT}. */
   @Override
   public void close() {
-    draining.start();
-    server.stop().join();
+    CompletableFuture<Void> deadline =
+        new CompletableFuture<Void>()
+            .completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    CompletableFuture.anyOf(draining.start(), deadline).join();
+    CompletableFuture.anyOf(server.stop(), deadline).join();
     sampler.shutdownNow();
     loops.close();
     network.close();

@@ -18,7 +18,6 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Timer;
-import io.netty.channel.EventLoop;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,16 +91,8 @@ public final class GrpcCalls {
       return;
     }
     Call call = new Call(Authentication.getPrincipal(context), memory, System.nanoTime());
-    EventLoop eventLoop = context.eventLoop().withoutContext();
     // A response must not wait in the loop's queue after its lease was checked there.
-    Executor onEventLoop =
-        task -> {
-          if (eventLoop.inEventLoop()) {
-            task.run();
-          } else {
-            eventLoop.execute(task);
-          }
-        };
+    Executor eventLoop = Router.createInlineExecutor(context.eventLoop().withoutContext());
     var _ =
         CompletableFuture.completedFuture(call)
             .thenCompose(_ -> handler.apply(call, eventLoop))
@@ -112,7 +103,7 @@ public final class GrpcCalls {
                 })
             .whenCompleteAsync(
                 (response, error) -> finishCall(context, call, observer, response, error),
-                onEventLoop);
+                eventLoop);
   }
 
   private <R> void finishCall(

@@ -4,7 +4,6 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.util.TimeoutMode;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -29,15 +28,15 @@ public final class ApiRequest {
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
   private final ServiceRequestContext context;
-  private final AggregatedHttpRequest request;
+  private final RequestHeaders headers;
+  private final byte[] body;
   private final MemoryBudget.Reservation reservation;
 
   ApiRequest(
-      ServiceRequestContext context,
-      AggregatedHttpRequest request,
-      MemoryBudget.Reservation reservation) {
+      ServiceRequestContext context, byte[] body, MemoryBudget.Reservation reservation) {
     this.context = context;
-    this.request = request;
+    headers = context.request().headers();
+    this.body = body;
     this.reservation = reservation;
   }
 
@@ -105,7 +104,7 @@ public final class ApiRequest {
     }
     AdminOptions options =
         new AdminOptions(
-            findIdempotencyKey(request.headers()),
+            findIdempotencyKey(headers),
             getCaller(),
             Boolean.parseBoolean(dryRun),
             findInteger("expect_epoch", Long.MAX_VALUE));
@@ -120,7 +119,7 @@ public final class ApiRequest {
 
   /** Reserves heap for the parsed body and {@code replyBytes} more, or throws OVERLOADED. */
   public void reserveMemory(long replyBytes) {
-    reservation.growTo(Router.estimateHeapBytes(request.content().length()) + replyBytes);
+    reservation.growTo(Router.estimateHeapBytes(body.length) + replyBytes);
   }
 
   /** Reserves {@code byteCount} bytes beyond the estimate, or throws OVERLOADED. */
@@ -133,11 +132,11 @@ public final class ApiRequest {
   }
 
   public String getUserAgent() {
-    return request.headers().get("User-Agent", "");
+    return headers.get("User-Agent", "");
   }
 
   public byte[] getBody() {
-    return request.content().array();
+    return body;
   }
 
   public String getBodyText() {
@@ -150,7 +149,7 @@ public final class ApiRequest {
 
   /** Parses the body as JSON whatever its Content-Type. An empty body is an empty object. */
   public <T> T parseBody(Class<T> type) {
-    return JsonCodec.read(request.content().isEmpty() ? EMPTY_OBJECT : getBody(), type);
+    return JsonCodec.read(body.length == 0 ? EMPTY_OBJECT : getBody(), type);
   }
 
   /** Rejects unknown query parameters, so that a misspelled dry_run does not apply a change. */
@@ -164,7 +163,7 @@ public final class ApiRequest {
   }
 
   private String getCaller() {
-    String caller = findHeader(request.headers(), "Genlock-Caller");
+    String caller = findHeader(headers, "Genlock-Caller");
     if (caller == null) {
       return AdminOptions.DEFAULT.caller();
     }

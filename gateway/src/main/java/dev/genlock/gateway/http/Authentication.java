@@ -37,6 +37,12 @@ public final class Authentication implements DecoratingHttpServiceFunction {
     return Objects.requireNonNull(context.attr(PRINCIPAL), "the request is not authenticated");
   }
 
+  /** Sets the caller of the request of {@code context}, or throws UNAUTHENTICATED. */
+  void authenticateRequest(ServiceRequestContext context) {
+    String header = context.request().headers().get(HttpHeaderNames.AUTHORIZATION);
+    context.setAttr(PRINCIPAL, authenticator.authenticateHeader(header));
+  }
+
   @Override
   public HttpResponse serve(
       HttpService delegate, ServiceRequestContext context, HttpRequest request) throws Exception {
@@ -47,9 +53,7 @@ public final class Authentication implements DecoratingHttpServiceFunction {
     }
     if (!isPublicPath.test(context.path())) {
       try {
-        context.setAttr(
-            PRINCIPAL,
-            authenticator.authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
+        authenticateRequest(context);
       } catch (GenlockException e) {
         return ErrorReplies.createRejection(request, e);
       }

@@ -15,6 +15,7 @@ import dev.genlock.core.json.JsonCodec;
 import dev.genlock.gateway.read.PreparedRead;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Router {
   public static final int MAX_BODY_SIZE = 16 << 20;
+
+  /**
+   * Above two consecutive client deadlines, so that the client's more precise error comes first.
+   */
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(70);
+
   public static final String TIMER_NAME = "genlock.gateway.requests";
   private static final int MIN_RESERVED_BYTES = 64 << 10;
 
@@ -118,7 +127,7 @@ public final class Router {
                 mayBlock -> handler.prepare(request, mayBlock),
                 eventLoop,
                 executor);
-    builder.route().post(path).build(new RouteService(path, parameters, replyType, asyncHandler));
+    builder.route().post(path).build(new RouteService(path, parameters, replyType, true, asyncHandler));
   }
 
   /** Adds a POST route that accepts the parameters of {@link ApiRequest#getAdminOptions}. */
@@ -147,51 +156,94 @@ public final class Router {
         .route()
         .methods(method)
         .path(path)
-        .build(new RouteService(path, parameters, MediaType.JSON, asyncHandler));
+        .build(new RouteService(path, parameters, MediaType.JSON, false, asyncHandler));
   }
 
   private static byte[] encodeReply(Object reply) {
     return reply instanceof byte[] bytes ? bytes : JsonCodec.getMapper().writeValueAsBytes(reply);
   }
 
-  private final class RouteService implements HttpService {
+  /** Returns an executor that runs a task at once if it is called on {@code eventLoop}. */
+  public static Executor createInlineExecutor(EventLoop eventLoop) {
+    return task -> {
+      if (eventLoop.inEventLoop()) {
+        task.run();
+      } else {
+        eventLoop.execute(task);
+      }
+    };
+  }
+
+  private final class RouteService implements HttpService, RepeatedReadHandler.Route {
     private final String path;
     private final List<String> parameters;
     private final MediaType replyType;
+    private final boolean isRead;
     private final AsyncHandler handler;
     private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
 
-    RouteService(String path, List<String> parameters, MediaType replyType, AsyncHandler handler) {
+    RouteService(
+        String path,
+        List<String> parameters,
+        MediaType replyType,
+        boolean isRead,
+        AsyncHandler handler) {
       this.replyType = replyType;
       this.path = path;
       this.parameters = parameters;
+      this.isRead = isRead;
       this.handler = handler;
     }
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+      if (isRead) {
+        RepeatedReadHandler.recordRead(context, this);
+      }
+      return HttpResponse.of(
+          runRequest(
+                  context,
+                  request.headers().contentLength(),
+                  () -> request.aggregate().thenApply(aggregated -> aggregated.content().array()),
+                  byteCount -> TransferLimit.reserveReply(context, byteCount))
+              .thenApply(AggregatedHttpResponse::toHttpResponse));
+    }
+
+    @Override
+    public CompletableFuture<AggregatedHttpResponse> repeatRead(
+        ServiceRequestContext context, byte[] body, MemoryBudget.Reservation transfer) {
+      return runRequest(
+          context, body.length, () -> CompletableFuture.completedFuture(body), transfer::growTo);
+    }
+
+    /** Fails only if {@code receiveBody} does. {@code reserveReply} may throw OVERLOADED. */
+    private CompletableFuture<AggregatedHttpResponse> runRequest(
+        ServiceRequestContext context,
+        long contentLength,
+        Supplier<CompletableFuture<byte[]>> receiveBody,
+        LongConsumer reserveReply) {
       long startNanos = System.nanoTime();
       MemoryBudget.Reservation reservation = budget.createReservation();
       try {
         if (adminOnly) {
           Authentication.getPrincipal(context).checkAdmin();
         }
-        reservation.growTo(estimateHeapBytes(request.headers().contentLength()));
+        reservation.growTo(estimateHeapBytes(contentLength));
       } catch (GenlockException e) {
-        return recordReply(ErrorReplies.create(e.getCode(), e.getMessage()), startNanos);
+        return CompletableFuture.completedFuture(
+            recordReply(ErrorReplies.create(e.getCode(), e.getMessage()), startNanos));
       }
-      return HttpResponse.of(
-          request
-              .aggregate()
-              .thenCompose(
-                  aggregated ->
-                      startHandler(
-                              new ApiRequest(context, aggregated, reservation),
-                              context.eventLoop().withoutContext())
-                          .handle(
-                              (json, error) ->
-                                  recordReply(createReply(context, json, error), startNanos)))
-              .whenComplete((_, _) -> reservation.release()));
+      return receiveBody
+          .get()
+          .thenCompose(
+              body ->
+                  startHandler(
+                          new ApiRequest(context, body, reservation),
+                          createInlineExecutor(context.eventLoop().withoutContext()))
+                      .handle(
+                          (reply, error) ->
+                              recordReply(createReply(reply, error, reserveReply), startNanos)))
+          .whenComplete((_, _) -> reservation.release());
     }
 
     private CompletableFuture<byte[]> startHandler(ApiRequest request, Executor eventLoop) {
@@ -206,17 +258,17 @@ public final class Router {
     }
 
     private AggregatedHttpResponse createReply(
-        ServiceRequestContext context, byte[] json, @Nullable Throwable error) {
+        byte[] body, @Nullable Throwable error, LongConsumer reserveReply) {
       if (error == null) {
         try {
-          TransferLimit.reserveReply(context, json.length);
+          reserveReply.accept(body.length);
         } catch (GenlockException e) {
           // A change has been applied, and its reply exists already.
           if (!parameters.equals(CHANGE_PARAMETERS)) {
             return ErrorReplies.create(e.getCode(), e.getMessage());
           }
         }
-        return AggregatedHttpResponse.of(HttpStatus.OK, replyType, json);
+        return AggregatedHttpResponse.of(HttpStatus.OK, replyType, body);
       }
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
       if (cause instanceof GenlockException known) {
@@ -226,11 +278,11 @@ public final class Router {
       return ErrorReplies.create(ErrorCode.INTERNAL, "internal error; see the gateway's log");
     }
 
-    private HttpResponse recordReply(AggregatedHttpResponse reply, long startNanos) {
+    private AggregatedHttpResponse recordReply(AggregatedHttpResponse reply, long startNanos) {
       timersByStatus
           .computeIfAbsent(reply.status().code(), status -> createTimer(path, status.toString()))
           .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-      return reply.toHttpResponse();
+      return reply;
     }
   }
 }

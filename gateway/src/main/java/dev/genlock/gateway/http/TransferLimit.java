@@ -29,6 +29,11 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
     budget = new MemoryBudget(capacityBytes);
   }
 
+  /** Returns a share for a transfer that does not pass through {@link #serve}. */
+  MemoryBudget.Reservation createReservation() {
+    return budget.createReservation();
+  }
+
   /** Throws OVERLOADED. Call it before the reply's headers are sent, so that it can be refused. */
   public static void reserveReply(ServiceRequestContext context, long byteCount) {
     Transfer transfer = context.attr(TRANSFER);
