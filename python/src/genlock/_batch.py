@@ -10,7 +10,7 @@ import numpy.typing as npt
 import pandas as pd
 import pyarrow as pa
 
-from genlock._columns import NUMERIC_DTYPES, convert_table, unpack_values
+from genlock._columns import NUMERIC_DTYPES, convert_table, unpack_objects, unpack_values
 from genlock._errors import create_argument_error
 from genlock._proto import feature_service_pb2 as messages
 
@@ -144,7 +144,8 @@ class FeatureBatch:
 
         Args:
             dtype: A floating-point type. The default is float64; or, if some feature is not a
-                number or a bool, object, with None for each missing value.
+                number or a bool, object, with None for each missing value. A list of floats is
+                then a NumPy array of their type.
 
         Raises:
             GenlockError: ``dtype`` is not given, and float64 would round an integer.
@@ -171,8 +172,10 @@ class FeatureBatch:
 
     def _build_object_matrix(self) -> npt.NDArray[np.object_]:
         matrix = np.empty(self._shape, object)
-        for index, column in enumerate(self.to_arrow().columns):
-            matrix[index] = np.fromiter(column.to_pylist(), object, len(self))
+        for values in self._response.values:
+            indexes = self._layout.indexes_by_type[values.type]
+            matrix[indexes] = unpack_objects(values).reshape(len(indexes), len(self))
+        matrix[self._wire_statuses != _PRESENT] = None
         return matrix.T
 
     def to_arrow(self) -> pa.Table:

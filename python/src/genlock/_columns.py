@@ -1,8 +1,10 @@
 """Conversions between Arrow arrays, pandas and the wire's packed values."""
 
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 import pandas as pd
 import pyarrow as pa
 
@@ -37,6 +39,7 @@ NUMERIC_DTYPES: dict[str, np.dtype[Any]] = {
     "float32": np.dtype("<f4"),
     "float64": np.dtype("<f8"),
 }
+_FLOAT_LIST_DTYPES = {f"list<{name}>": NUMERIC_DTYPES[name] for name in ("float32", "float64")}
 
 
 def _get_type_name(scalar_type: pa.DataType) -> str:
@@ -89,6 +92,19 @@ def unpack_values(values: messages.Values) -> pa.Array:
     if values.type.startswith("list<"):
         return pa.ListArray.from_arrays(np.frombuffer(values.list_offsets, "<i4"), scalars)
     return scalars
+
+
+def unpack_objects(values: messages.Values) -> npt.NDArray[Any]:
+    """Like ``unpack_values``, as Python objects or as numbers that NumPy converts to them."""
+    if values.type in NUMERIC_DTYPES:
+        return np.frombuffer(values.data, NUMERIC_DTYPES[values.type])
+    if values.type in _FLOAT_LIST_DTYPES:
+        elements = np.frombuffer(values.data, _FLOAT_LIST_DTYPES[values.type]).copy()
+        offsets = np.frombuffer(values.list_offsets, "<i4").tolist()
+        objects = [elements[start:end] for start, end in pairwise(offsets)]
+    else:
+        objects = unpack_values(values).to_pylist()
+    return np.fromiter(objects, object, len(objects))
 
 
 def convert_table(table: pa.Table) -> pd.DataFrame:

@@ -8,7 +8,6 @@ import dev.genlock.client.read.ViewDecoder;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.NumberDecoder;
-import dev.genlock.core.row.RowLayout;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -132,42 +131,17 @@ public final class FeatureBatch {
   }
 
   /**
-   * Copies one feature of the vectors from {@code firstIndex} to {@code endIndex}, exclusive. The
-   * offsets are those of vector 0.
+   * Copies all vectors in column-major order.
    *
-   * @param statuses receives each {@link FeatureStatus} ordinal, from {@code statusOffset}
-   * @param values receives the values of a fixed-width type from {@code valueOffset}, little-endian
-   *     and in that width; the entry of a value that is not PRESENT is left as it is
+   * @param statuses receives each {@link FeatureStatus} ordinal, at {@code featureIndex *
+   *     vectorCount + vectorIndex}
+   * @param values for each feature, the array that receives its values if its type has a fixed
+   *     width, little-endian; the entry of a value that is not PRESENT is left as it is
+   * @param valueOffsets for each feature, the offset of its first value in that array
    */
-  public void copyColumn(
-      int featureIndex,
-      int firstIndex,
-      int endIndex,
-      byte[] statuses,
-      int statusOffset,
-      byte[] values,
-      int valueOffset) {
+  public void copyColumns(byte[] statuses, byte[][] values, int[] valueOffsets) {
     computeRequestFeatures();
-    ViewDecoder decoder = plan.featureDecoders[featureIndex];
-    RowLayout layout = decoder.layout;
-    int column = plan.featureColumns[featureIndex];
-    int width = layout.getType(column).getFixedWidth();
-    int slotOffset = layout.getSlotOffset(column);
-    Objects.checkFromToIndex(firstIndex, endIndex, vectorCount);
-    for (int i = firstIndex; i < endIndex; i++) {
-      KeyLookup lookup = getLookup(i, decoder);
-      int rowIndex = lookup.firstRowIndex + decoder.indexInGroup;
-      int status = rowStatuses[rowIndex];
-      if (status == PRESENT) {
-        byte[] reply = Objects.requireNonNull(lookup.reply);
-        status = layout.getStatus(reply, rowOffsets[rowIndex], column).ordinal();
-        if (status == PRESENT) {
-          System.arraycopy(
-              reply, rowOffsets[rowIndex] + slotOffset, values, valueOffset + i * width, width);
-        }
-      }
-      statuses[statusOffset + i] = (byte) status;
-    }
+    new ColumnCopier(this).copyColumns(statuses, values, valueOffsets);
   }
 
   void copyVectors(

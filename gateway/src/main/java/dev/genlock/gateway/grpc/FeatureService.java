@@ -241,7 +241,8 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
             VectorPacker.packExplanations(explainer.explainBatch(batch), response);
           }
           return response.setLeaseMicros(leaseMicros).build();
-        });
+        },
+        PreparedRead.MAX_COPIED_VALUE_COUNT);
   }
 
   private WriteRowsResponse saveRows(

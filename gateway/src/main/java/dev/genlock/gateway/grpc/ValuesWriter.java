@@ -42,9 +42,8 @@ final class ValuesWriter {
     }
     if (value instanceof float[] numbers) {
       ByteBuffer target = data.reserve(numbers.length * Float.BYTES);
-      for (float number : numbers) {
-        target.putFloat(number);
-      }
+      target.asFloatBuffer().put(numbers);
+      target.position(target.position() + numbers.length * Float.BYTES);
       scalarCount += numbers.length;
     } else if (value instanceof List<?> elements) {
       elements.forEach(this::appendScalar);

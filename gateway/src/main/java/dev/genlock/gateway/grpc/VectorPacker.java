@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class VectorPacker {
   private static final int MAX_VARIABLE_SIZE = 128 << 20;
 
-  /** The rows of this many vectors stay in the CPU cache while all their columns are copied. */
-  private static final int TILE_VECTOR_COUNT = 64;
-
   private final Map<ValueType, List<Integer>> featureIndexesByType = new LinkedHashMap<>();
   private final List<Integer> firstFeatureOfEachView = new ArrayList<>();
   private final List<DescribeReaderResponse.Feature> descriptions = new ArrayList<>();
@@ -62,24 +59,28 @@ final class VectorPacker {
         GetVectorsResponse.newBuilder().setEpoch(batch.getEpoch());
     int vectorCount = batch.getVectorCount();
     byte[] statuses = new byte[batch.getFeatureCount() * vectorCount];
-    Map<ValueType, byte[]> dataByType = new LinkedHashMap<>();
+    byte[][] dataByFeature = new byte[batch.getFeatureCount()][];
+    int[] dataOffsets = new int[batch.getFeatureCount()];
+    featureIndexesByType.forEach(
+        (type, features) -> {
+          int columnSize = vectorCount * type.getFixedWidth();
+          byte[] data = createPlaceholders(type, features.size() * columnSize);
+          for (int position = 0; position < features.size(); position++) {
+            dataByFeature[features.get(position)] = data;
+            dataOffsets[features.get(position)] = position * columnSize;
+          }
+        });
+    batch.copyColumns(statuses, dataByFeature, dataOffsets);
     featureIndexesByType.forEach(
         (type, features) ->
-            dataByType.put(
-                type,
-                createPlaceholders(type, features.size() * vectorCount * type.getFixedWidth())));
-    for (int firstIndex = 0; firstIndex < vectorCount; firstIndex += TILE_VECTOR_COUNT) {
-      copyTile(batch, firstIndex, statuses, dataByType);
-    }
-    dataByType.forEach(
-        (type, data) ->
             response.addValues(
                 type.isFixedWidth()
                     ? Values.newBuilder()
                         .setType(type.getTypeName())
-                        .setData(UnsafeByteOperations.unsafeWrap(data))
+                        .setData(
+                            UnsafeByteOperations.unsafeWrap(dataByFeature[features.getFirst()]))
                         .build()
-                    : packVariableLength(batch, type, getFeatureIndexes(type), addMemory)));
+                    : packVariableLength(batch, type, features, addMemory)));
     // The wire numbers start at 1, so that a zero byte is never PRESENT.
     for (int index = 0; index < statuses.length; index++) {
       statuses[index]++;
@@ -113,25 +114,6 @@ final class VectorPacker {
         }
       }
     }
-  }
-
-  private List<Integer> getFeatureIndexes(ValueType type) {
-    return featureIndexesByType.getOrDefault(type, List.of());
-  }
-
-  private void copyTile(
-      FeatureBatch batch, int firstIndex, byte[] statuses, Map<ValueType, byte[]> dataByType) {
-    int vectorCount = batch.getVectorCount();
-    int endIndex = Math.min(vectorCount, firstIndex + TILE_VECTOR_COUNT);
-    dataByType.forEach(
-        (type, data) -> {
-          int dataOffset = 0;
-          for (int feature : getFeatureIndexes(type)) {
-            batch.copyColumn(
-                feature, firstIndex, endIndex, statuses, feature * vectorCount, data, dataOffset);
-            dataOffset += vectorCount * type.getFixedWidth();
-          }
-        });
   }
 
   private static byte[] createPlaceholders(ValueType type, int size) {

@@ -4,6 +4,7 @@ import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.gateway.read.PreparedRead;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
@@ -43,8 +44,6 @@ import org.jspecify.annotations.Nullable;
  * See journal/gateway-reads.md.
  */
 public final class RepeatedReadHandler extends ChannelDuplexHandler {
-  private static final int MAX_BODY_SIZE = 16 << 10;
-
   /** Armeria closes a connection on which it sees no request, so it gets one at this interval. */
   private static final long MAX_TEMPLATE_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -129,7 +128,7 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
       return false;
     }
     long contentLength = HttpUtil.getContentLength(request, -1L);
-    if (contentLength < 0 || contentLength > MAX_BODY_SIZE || !draining.tryBeginRequest()) {
+    if (contentLength < 0 || contentLength > PreparedRead.MAX_EVENT_LOOP_REQUEST_SIZE || !draining.tryBeginRequest()) {
       return false;
     }
     template = candidate;

@@ -15,21 +15,36 @@ import org.jspecify.annotations.Nullable;
  * A read that is parsed and authorized, and the function that encodes its result as a reply.
  *
  * @param addMemory reserves heap for the rows as they arrive, or throws
+ * @param maxEventLoopValueCount bounds the time for which {@code encoder} delays the other
+ *     connections of an event loop
  */
 public record PreparedRead<R>(
     FeatureReader reader,
     KeyBatch keys,
     LongConsumer addMemory,
-    Function<FeatureBatch, R> encoder) {
-  private static final int MAX_EVENT_LOOP_REQUEST_SIZE = 16 << 10;
+    Function<FeatureBatch, R> encoder,
+    int maxEventLoopValueCount) {
+  /** For an encoder that formats or boxes each value. */
+  private static final int MAX_FORMATTED_VALUE_COUNT = 2000;
 
-  /** Bounds the time for which encoding delays the other connections of an event loop. */
-  private static final int MAX_EVENT_LOOP_VALUE_COUNT = 2000;
+  /** For an encoder that copies the bytes of numbers. */
+  public static final int MAX_COPIED_VALUE_COUNT = 40_000;
+
+  public static final int MAX_EVENT_LOOP_REQUEST_SIZE = 16 << 10;
 
   /** The number of values does not bound their lengths. */
   private static final int MAX_EVENT_LOOP_ROW_BYTES = 1 << 20;
 
   private static final int ASSUMED_LIST_LENGTH = 100;
+
+  /** Creates a read whose {@code encoder} formats or boxes each value. */
+  public PreparedRead(
+      FeatureReader reader,
+      KeyBatch keys,
+      LongConsumer addMemory,
+      Function<FeatureBatch, R> encoder) {
+    this(reader, keys, addMemory, encoder, MAX_FORMATTED_VALUE_COUNT);
+  }
 
   /** Prepares a read. Unless {@code mayBlock}, it returns null if its reader is not cached. */
   @FunctionalInterface
@@ -53,7 +68,7 @@ public record PreparedRead<R>(
 
   /** Returns the same read, whose reply then passes through {@code converter}. */
   public <T> PreparedRead<T> convertReply(Function<R, T> converter) {
-    return new PreparedRead<>(reader, keys, addMemory, encoder.andThen(converter));
+    return new PreparedRead<>(reader, keys, addMemory, encoder.andThen(converter), maxEventLoopValueCount);
   }
 
   /** Waits for the result, and returns the reply. */
@@ -68,7 +83,7 @@ public record PreparedRead<R>(
 
   /** Encodes a small result on {@code eventLoop}, and a large one on {@code blockingExecutor}. */
   public CompletableFuture<R> executeAsync(Executor eventLoop, Executor blockingExecutor) {
-    if (estimateValueCount() > MAX_EVENT_LOOP_VALUE_COUNT || reader.hasInterpretedFeature()) {
+    if (estimateValueCount() > maxEventLoopValueCount || reader.hasInterpretedFeature()) {
       return CompletableFuture.supplyAsync(this::execute, blockingExecutor);
     }
     return reader
