@@ -162,7 +162,12 @@ def test_every_type_survives_a_write_and_a_read(cluster, client, manifest):
 
     expected = {f"tags:{name}": [None, *rows[name]] for name in TYPES_BY_COLUMN}
     assert batch.to_arrow().to_pydict() == expected
-    assert batch.to_numpy().T.tolist() == list(expected.values())
+    cells = dict(zip(expected, batch.to_numpy().T.tolist(), strict=True))
+    for name in ("float32", "float64"):
+        missing, *arrays = cells[f"tags:l_{name}"]
+        assert [array.dtype for array in arrays] == [name, name]
+        cells[f"tags:l_{name}"] = [missing, *(array.tolist() for array in arrays)]
+    assert cells == expected
 
 
 def test_global_view_needs_no_keys(cluster, client, manifest):

@@ -1,4 +1,7 @@
 import asyncio
+import base64
+import json
+import time
 from datetime import UTC, datetime
 
 import pytest
@@ -29,6 +32,12 @@ def manifest(secure_cluster):
 
 def connect(cluster, token):
     return genlock.connect(cluster.url, token=token, ca_file=cluster.environment["GENLOCK_CA_FILE"])
+
+
+def repeat_until_failure(call):
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        call()
 
 
 def test_each_token_permits_only_its_role(secure_cluster, manifest):
@@ -81,6 +90,21 @@ def test_reads_over_tls_need_no_grpc_call(secure_cluster, manifest, monkeypatch)
     with connect(secure_cluster, token) as client:
         reader = client.open_reader("model", manifest)
         assert asyncio.run(read()).generations == reader.get_vectors({}).generations == [1]
+
+
+def test_revoked_token_is_refused_on_a_connection_that_has_used_it(secure_cluster, manifest):
+    token = secure_cluster.issue_token("reader:model")
+    token_id = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))["jti"]
+    credentials = f"--credentials={secure_cluster.directory / 'data' / 'credentials'}"
+    with connect(secure_cluster, token) as client:
+        reader = client.open_reader("model", manifest)
+        assert reader.get_vectors({}).generations == [1]
+        secure_cluster.run("token", "revoke", credentials, token_id)
+
+        with pytest.raises(genlock.GenlockError, match="is revoked"):
+            repeat_until_failure(reader.get_active_manifest_id)
+        with pytest.raises(genlock.GenlockError, match="is revoked"):
+            reader.get_vectors({})
 
 
 def test_call_without_a_token_is_unauthenticated(secure_cluster, manifest):

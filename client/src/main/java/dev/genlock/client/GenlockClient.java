@@ -100,7 +100,8 @@ public final class GenlockClient implements AutoCloseable {
     NettyNetwork network = new NettyNetwork();
     try {
       EventLoop loop = network.createLoop("genlock-client");
-      GenlockClient client = new GenlockClient(addresses, new ClientContext(loop, options, null), network, network);
+      GenlockClient client =
+          new GenlockClient(addresses, new ClientContext(loop, options, null), network, network);
       client.context.await(client::whenConnected);
       return client;
     } catch (RuntimeException e) {

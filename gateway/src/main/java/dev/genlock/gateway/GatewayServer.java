@@ -30,8 +30,8 @@ import dev.genlock.gateway.http.Draining;
 import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.Http1HandlerInstaller;
 import dev.genlock.gateway.http.MemoryBudget;
-import dev.genlock.gateway.http.RepeatedReadHandler;
 import dev.genlock.gateway.http.OriginCheck;
+import dev.genlock.gateway.http.RepeatedReadHandler;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.http.TransferLimit;
 import dev.genlock.gateway.http.UpgradeFilter;
@@ -54,8 +54,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A running gateway. It owns its clients and one Armeria server, and has no durable
- * state, so any number of gateways can serve a cluster.
+ * A running gateway. It owns its clients and one Armeria server, and has no durable state, so any
+ * number of gateways can serve a cluster.
  *
  * <p>Each API registers its own routes in {@link #createServer} and shares the {@link ReaderCache}.
  * The origin check, authentication and the body limit apply to every service of the server.

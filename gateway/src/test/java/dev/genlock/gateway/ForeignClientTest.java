@@ -40,7 +40,8 @@ class ForeignClientTest {
       var update =
           (ClientReply.Update)
               decodeReply(
-                  exchangeFrames(cluster, "other", encodeRequest(new ClientRequest.Subscribe(true))));
+                  exchangeFrames(
+                      cluster, "other", encodeRequest(new ClientRequest.Subscribe(true))));
       assertThat(
               decodeReply(
                   exchangeFrames(

@@ -143,7 +143,10 @@ class RepeatedReadTest {
         clients.getLast().expectValue(index);
       }
       assertThat(
-              gateway.get("/v1/status?deployment=ranker").expectSuccess().findValues("process_count"))
+              gateway
+                  .get("/v1/status?deployment=ranker")
+                  .expectSuccess()
+                  .findValues("process_count"))
           .singleElement()
           .hasToString("1");
 

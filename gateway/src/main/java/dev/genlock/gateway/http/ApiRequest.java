@@ -32,8 +32,7 @@ public final class ApiRequest {
   private final byte[] body;
   private final MemoryBudget.Reservation reservation;
 
-  ApiRequest(
-      ServiceRequestContext context, byte[] body, MemoryBudget.Reservation reservation) {
+  ApiRequest(ServiceRequestContext context, byte[] body, MemoryBudget.Reservation reservation) {
     this.context = context;
     headers = context.request().headers();
     this.body = body;

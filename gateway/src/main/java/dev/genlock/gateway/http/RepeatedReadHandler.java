@@ -128,7 +128,9 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
       return false;
     }
     long contentLength = HttpUtil.getContentLength(request, -1L);
-    if (contentLength < 0 || contentLength > PreparedRead.MAX_EVENT_LOOP_REQUEST_SIZE || !draining.tryBeginRequest()) {
+    if (contentLength < 0
+        || contentLength > PreparedRead.MAX_EVENT_LOOP_REQUEST_SIZE
+        || !draining.tryBeginRequest()) {
       return false;
     }
     template = candidate;

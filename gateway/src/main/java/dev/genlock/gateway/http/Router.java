@@ -127,7 +127,10 @@ public final class Router {
                 mayBlock -> handler.prepare(request, mayBlock),
                 eventLoop,
                 executor);
-    builder.route().post(path).build(new RouteService(path, parameters, replyType, true, asyncHandler));
+    builder
+        .route()
+        .post(path)
+        .build(new RouteService(path, parameters, replyType, true, asyncHandler));
   }
 
   /** Adds a POST route that accepts the parameters of {@link ApiRequest#getAdminOptions}. */

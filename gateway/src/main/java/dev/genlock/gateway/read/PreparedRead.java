@@ -68,7 +68,8 @@ public record PreparedRead<R>(
 
   /** Returns the same read, whose reply then passes through {@code converter}. */
   public <T> PreparedRead<T> convertReply(Function<R, T> converter) {
-    return new PreparedRead<>(reader, keys, addMemory, encoder.andThen(converter), maxEventLoopValueCount);
+    return new PreparedRead<>(
+        reader, keys, addMemory, encoder.andThen(converter), maxEventLoopValueCount);
   }
 
   /** Waits for the result, and returns the reply. */

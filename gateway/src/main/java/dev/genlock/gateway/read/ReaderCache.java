@@ -14,11 +14,11 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,8 +84,8 @@ public final class ReaderCache {
   }
 
   /**
-   * Returns a reader on the client of the calling loop, for one request. The caller must not close it. Unless {@code mayBlock}, it
-   * returns null instead of opening or selecting.
+   * Returns a reader on the client of the calling loop, for one request. The caller must not close
+   * it. Unless {@code mayBlock}, it returns null instead of opening or selecting.
    *
    * @param selection null for all features
    */
