@@ -1,5 +1,6 @@
 package dev.genlock.gateway.feast;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
@@ -52,11 +53,14 @@ public final class FeastWriteRoutes {
 
   private final GenlockClient client;
   private final WriterCache writers;
-  private final Cache<ViewOfSource, Boolean> knownViews =
+  
+/** An entry is checked again in the background, so that no write waits for the registry. */
+private final LoadingCache<ViewOfSource, @Nullable Boolean> knownViews =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_VIEW_COUNT)
-          .expireAfterWrite(Duration.ofMinutes(1))
-          .build();
+          .refreshAfterWrite(Duration.ofMinutes(1))
+          .executor(task -> Thread.ofVirtual().start(task))
+          .build(key -> fetchIsViewOfSource(key) ? true : null);
 
   public FeastWriteRoutes(GenlockClient client, WriterCache writers) {
     this.client = client;
@@ -126,20 +130,15 @@ public final class FeastWriteRoutes {
 
   /** A Feast client sends all its views to one URL, and two of them may have equal columns. */
   private boolean isViewOfSource(String view, String source) {
-    ViewOfSource key = new ViewOfSource(view, source);
-    if (knownViews.getIfPresent(key) != null) {
-      return true;
-    }
-    boolean found =
-        client
-            .callAdmin(new AdminRequest.GetStatus(List.of(), List.of(view), List.of()))
-            .views()
-            .stream()
-            .anyMatch(generation -> generation.source().startsWith(source + "@"));
-    if (found) {
-      knownViews.put(key, true);
-    }
-    return found;
+    return knownViews.get(new ViewOfSource(view, source)) != null;
+  }
+
+  private boolean fetchIsViewOfSource(ViewOfSource key) {
+    return client
+        .callAdmin(new AdminRequest.GetStatus(List.of(), List.of(key.view()), List.of()))
+        .views()
+        .stream()
+        .anyMatch(generation -> generation.source().startsWith(key.source() + "@"));
   }
 
   private WriteResult writeRows(

@@ -133,8 +133,8 @@ public final class KafkaIngester implements AutoCloseable {
         while (!stopping) {
           ingester.refreshTopic();
           copyRecords();
-          ingester.saveProgress();
-        }
+          ingester.startCheckpoint(); }
+ingester.saveProgress();
       }
       termination.complete(null);
     } catch (KafkaException | SchemaRegistryException error) {

@@ -59,6 +59,6 @@ interface RowSink {
   /** Reports an invalid record with the next checkpoint. */
   void recordRejection(String reason);
 
-  /** Saves {@code state} and states its interval, or throws {@link GenlockException}. */
-  void saveCheckpoint(KafkaResumeState state);
+  /** Saves {@code state} and states its interval, after all earlier checkpoints. It fails with {@link GenlockException}. */
+CompletableFuture<Void> saveCheckpoint(KafkaResumeState state);
 }

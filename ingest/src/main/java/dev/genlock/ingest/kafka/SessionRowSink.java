@@ -122,11 +122,11 @@ final class SessionRowSink implements RowSink {
   }
 
   @Override
-  public void saveCheckpoint(KafkaResumeState state) {
+  public CompletableFuture<Void> saveCheckpoint(KafkaResumeState state) {
     session.setResumeState(state.encode());
     session.setCompleteSince(
         convertToInstant(state.interval().getSinceMicros()), state.interval().describeStart());
-    session.checkpoint(state.listPositions(), convertToInstant(state.interval().watermarkMicros()));
+    return session.checkpointAsync(state.listPositions(), convertToInstant(state.interval().watermarkMicros()));
   }
 
   private static long convertToMicros(@Nullable Instant time) {

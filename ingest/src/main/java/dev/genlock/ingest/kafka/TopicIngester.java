@@ -1,5 +1,7 @@
 package dev.genlock.ingest.kafka;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
@@ -13,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The steps that copy a {@link RecordSource} to a {@link RowSink}. Its caller repeats {@link
- * #refreshTopic}, {@link #copyRecords} and {@link #saveProgress} on one thread, and may abandon it
+ * #refreshTopic}, {@link #copyRecords} and {@link #startCheckpoint} on one thread, and may abandon it
  * between any two of their effects, as a crash does.
  */
 final class TopicIngester {
@@ -21,7 +23,11 @@ final class TopicIngester {
 
   private final IngestContext context;
   private @Nullable TopicPass pass;
-  private @Nullable KafkaResumeState savedState;
+  private volatile @Nullable KafkaResumeState savedState;
+
+/** The last checkpoint. It fails only with an error that must end the ingester. */
+private CompletableFuture<Boolean> checkpoint = CompletableFuture.completedFuture(true);
+
   private @Nullable KafkaResumeState stateBeforeRejections;
 
   /** Whether a checkpoint has shown this pass's partitions to the source's other writers. */
@@ -117,15 +123,36 @@ final class TopicIngester {
     }
   }
 
-  /** A checkpoint that moves only the watermark is the heartbeat of an idle topic. */
+  /**
+   * Starts a checkpoint unless one is in flight, so that records are copied while the registry is
+   * unreachable. A checkpoint that moves only the watermark is the heartbeat of an idle topic.
+   */
+  void startCheckpoint() {
+    if (pass == null || !isAnnounced) {
+      saveProgress();
+      return;
+    }
+    KafkaResumeState state = captureState(pass);
+    if (checkpoint.isDone()) {
+      awaitCheckpoint();
+      sendState(state);
+    }
+  }
+
+  private KafkaResumeState captureState(TopicPass current) {
+    KafkaResumeState state = current.flushAndCaptureState();
+    if (!current.isAfterRejection()) {
+      stateBeforeRejections = state;
+    }
+    return state;
+  }
+
+  /** Makes a checkpoint, and waits for it. */
   void saveProgress() {
     if (pass == null) {
       return;
     }
-    KafkaResumeState state = pass.flushAndCaptureState();
-    if (!pass.isAfterRejection()) {
-      stateBeforeRejections = state;
-    }
+    KafkaResumeState state = captureState(pass);
     if (saveState(state) && !isAnnounced) {
       if (!context.sink().getKnownPartitions().containsAll(state.listPositions().keySet())) {
         // Of two writers that start at once, at least one now sees the other's partitions.
@@ -138,21 +165,37 @@ final class TopicIngester {
 
   /** Returns false if the registry did not answer. */
   private boolean saveState(KafkaResumeState state) {
-    if (isRegistryReachable && state.equals(savedState)) {
-      return true;
+    awaitCheckpoint();
+    sendState(state);
+    return awaitCheckpoint();
+  }
+
+  private void sendState(KafkaResumeState state) {
+    if (!isRegistryReachable || !state.equals(savedState)) {
+      checkpoint = context.sink().saveCheckpoint(state).handle((_, error) -> recordOutcome(state, error));
     }
-    try {
-      context.sink().saveCheckpoint(state);
+  }
+
+  /** Returns whether {@code state} is saved. It runs on the thread that completes the checkpoint. */
+  private boolean recordOutcome(KafkaResumeState state, @Nullable Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause == null) {
       savedState = state;
-      isRegistryReachable = true;
-    } catch (GenlockException error) {
-      if (!error.getCode().isRetryable()) {
-        throw error;
-      }
-      isRegistryReachable = false;
-      LOG.warn("The checkpoint failed and will be repeated: {}", error.getMessage());
+    } else if (cause instanceof GenlockException failure && failure.getCode().isRetryable()) {
+      LOG.warn("The checkpoint failed and will be repeated: {}", failure.getMessage());
+    } else {
+      throw new CompletionException(cause);
     }
-    return isRegistryReachable;
+    isRegistryReachable = cause == null;
+    return cause == null;
+  }
+
+  private boolean awaitCheckpoint() {
+    try {
+      return checkpoint.join();
+    } catch (CompletionException error) {
+      throw error.getCause() instanceof GenlockException failure ? failure : error;
+    }
   }
 
   private String getTopicName() {

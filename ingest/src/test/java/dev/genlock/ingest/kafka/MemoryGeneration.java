@@ -46,7 +46,10 @@ final class MemoryGeneration {
           null,
           null);
 
-  private final Random random;
+  /** If not null, the result of every checkpoint, which then saves nothing. */
+@Nullable CompletableFuture<Void> heldCheckpoint;
+
+private final Random random;
   private final SourceRowEncoder encoder = new SourceRowEncoder(DEFINITION);
   private final Map<ByteBuffer, byte[]> rows = new HashMap<>();
   private final List<Runnable> pendingBlocks = new ArrayList<>();
@@ -220,7 +223,8 @@ final class MemoryGeneration {
       public void recordRejection(String reason) {}
 
       @Override
-      public void saveCheckpoint(KafkaResumeState state) {
+      public CompletableFuture<Void> saveCheckpoint(KafkaResumeState state) {
+if (heldCheckpoint != null) { return heldCheckpoint; }
         knownPartitions.addAll(state.listPositions().keySet());
         // As in the registry, the positions of a replaced topic stay.
         Map<String, Long> positions =
@@ -233,6 +237,7 @@ final class MemoryGeneration {
                 state.interval().getSinceMicros(),
                 state.interval().watermarkMicros(),
                 KafkaResumeState.decode(state.encode())));
+return CompletableFuture.completedFuture(null);
       }
     };
   }
