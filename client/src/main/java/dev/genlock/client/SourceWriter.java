@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
@@ -215,20 +216,18 @@ public final class SourceWriter {
           "the correction has %d rows; split it into calls of at most %d"
               .formatted(rows.size(), MAX_RECORDED_CORRECTION_ROW_COUNT));
     }
-    CorrectionToken token = context.await(() -> prepareCorrectionAsync(rows, options));
     if (key == null || rows.isEmpty()) {
-      return token;
+      return context.await(() -> prepareCorrectionAsync(rows, options));
     }
-    String firstToken =
-        recorder
-            .recordWrite(
-                source,
-                key,
-                options.caller(),
-                ClientRequest.WriteKind.OVERWRITE,
-                encodeRows(rows, 0),
-                token)
-            .correctionToken();
+    checkCorrectable();
+    byte[] rowBlock = encodeRows(rows, 0);
+    // A repeat reads no positions, because that would wait for any newer row in the future.
+    CreatedTimeReply first = recorder.findCorrection(source, key, options.caller(), rowBlock);
+    if (first.equals(CreatedTimeReply.NONE)) {
+      CorrectionToken token = context.await(() -> prepareCorrectionAsync(rows, options));
+      first = recorder.recordWrite(source, key, options.caller(), ClientRequest.WriteKind.OVERWRITE, rowBlock, token);
+    }
+    String firstToken = first.correctionToken();
     if (firstToken == null || firstToken.isEmpty()) {
       throw new GenlockException(
           ErrorCode.CONFLICT,

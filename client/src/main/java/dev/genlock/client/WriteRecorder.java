@@ -40,15 +40,28 @@ final class WriteRecorder {
       ClientRequest.WriteKind kind,
       byte[] rowBlock,
       @Nullable CorrectionToken token) {
-    byte[] key = (source.id() + ":" + idempotencyKey).getBytes(UTF_8);
-    AdminRequest.RecordWrite request =
+    byte[] key = encodeKey(source, idempotencyKey);
+    return callRegistry(
         new AdminRequest.RecordWrite(
             source.definition().name(),
             source.number(),
             computeHash(key),
-            computeHash(key, new byte[] {(byte) kind.getWireNumber()}, rowBlock),
+            computeRowsHash(key, kind, rowBlock),
             token == null ? context.reserveCreatedTime() : token.getCreatedMicros(),
-            token == null ? null : token.toString());
+            token == null ? null : token.toString()),
+        idempotencyKey, caller);
+  }
+
+  /** Returns the first attempt of a correction, or {@link CreatedTimeReply#NONE}. */
+  CreatedTimeReply findCorrection(SourceGeneration source, String idempotencyKey, String caller, byte[] rowBlock) {
+    byte[] key = encodeKey(source, idempotencyKey);
+    return callRegistry(
+        new AdminRequest.GetRecordedWrite(
+            source.definition().name(), source.number(), computeHash(key), computeRowsHash(key, ClientRequest.WriteKind.OVERWRITE, rowBlock)),
+        idempotencyKey, caller);
+  }
+
+  private CreatedTimeReply callRegistry(AdminRequest<CreatedTimeReply> request, String idempotencyKey, String caller) {
     try {
       return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller));
     } catch (GenlockException e) {
@@ -59,6 +72,14 @@ final class WriteRecorder {
               : e)
           .withContext("idempotency key " + GenlockException.formatValue(idempotencyKey));
     }
+  }
+
+  private static byte[] encodeKey(SourceGeneration source, String idempotencyKey) {
+    return (source.id() + ":" + idempotencyKey).getBytes(UTF_8);
+  }
+
+  private static long computeRowsHash(byte[] key, ClientRequest.WriteKind kind, byte[] rowBlock) {
+    return computeHash(key, new byte[] {(byte) kind.getWireNumber()}, rowBlock);
   }
 
   private static long computeHash(byte[]... parts) {

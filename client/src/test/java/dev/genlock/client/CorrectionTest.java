@@ -163,9 +163,7 @@ class CorrectionTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repeated-correction-waits-for-future-row",
-      withExceptions = GenlockException.class)
+  
   void recordedCorrectionIsRepeatedWhileALaterRowIsInTheFuture() {
     SourceWriter writer = openWriter();
     storedMicros = 5_000_000;
@@ -216,8 +214,7 @@ class CorrectionTest extends ClientFixture {
     }
     AdminEnvelope call = AdminCodec.decodeRequest(admin.request());
     if (call.request().getClass() == unavailableRequestType) {
-      return new ClientReply.Admin(AdminCodec.encodeFailure(ErrorCode.UNAVAILABLE, "no leader"));
-    }
+      return new ClientReply.Admin(AdminCodec.encodeFailure(ErrorCode.UNAVAILABLE, "no leader")); } else if (call.request() instanceof AdminRequest.GetRecordedWrite query) { return new ClientReply.Admin(AdminCodec.encodeReply(ledger.getOrDefault(query.keyHash(), CreatedTimeReply.NONE))); }
     return new ClientReply.Admin(
         repliesByKey.computeIfAbsent(call.options().idempotencyKey(), key -> executeCall(call)));
   }
@@ -238,6 +235,7 @@ class CorrectionTest extends ClientFixture {
   }
 
   private byte[] executeCall(AdminEnvelope call) {
+    
     return AdminCodec.encodeReply(
         call.request() instanceof AdminRequest.RecordWrite write
             ? ledger.computeIfAbsent(

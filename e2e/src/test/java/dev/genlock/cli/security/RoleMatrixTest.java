@@ -134,7 +134,7 @@ class RoleMatrixTest {
       DESCRIBE_SOURCE GetSource GetDataVersions
       DESCRIBE_MANIFEST GetManifest
       WRITE BeginLoad SealLoad BeginReplace SealReplace AbandonDataChange RollBackSource GetDataChange
-      WRITE RecordWrite RecordCorrection OpenWriter CheckpointWriter CloseWriter
+      WRITE GetRecordedWrite RecordWrite RecordCorrection OpenWriter CheckpointWriter CloseWriter
       ADMIN DeclareComplete CollectGarbage Erase ExportErasures ImportErasures DropErasures
       ADMIN ExportCatalog GetCatalogPart UploadCatalogPart BeginRestore FinishRestore
       ADMIN DrainNode RemoveNode RecoverShard UpgradeCluster ReshardKeyspace CancelReshard PinKeyspace

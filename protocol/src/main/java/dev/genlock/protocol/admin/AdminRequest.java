@@ -505,6 +505,15 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /** Returns the first {@link RecordWrite} of {@code keyHash}, or {@link CreatedTimeReply#NONE}. */
+  record GetRecordedWrite(String source, int generation, long keyHash, long rowsHash)
+      implements Query<CreatedTimeReply>, SourceWrite {
+    @Override
+    public Class<CreatedTimeReply> getReplyType() {
+      return CreatedTimeReply.class;
+    }
+  }
+
   /** Records a correction in the history. The reply's epoch is its least correction number. */
   record RecordCorrection(String source, int generation, long rowCount)
       implements Change, SourceWrite {}

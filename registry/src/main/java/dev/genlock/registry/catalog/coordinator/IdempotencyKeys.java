@@ -43,18 +43,10 @@ final class IdempotencyKeys {
   }
 
   /** As {@link #qualifyKey}, for the hashed key of a write. */
-  AdminRequest.RecordWrite qualifyWrite(AdminRequest.RecordWrite write, String caller) {
-    long callerHash =
-        hasAuthenticatedCallers
-            ? HexFormat.fromHexDigitsToLong(computeHash(caller), 0, 2 * Long.BYTES)
-            : 0;
-    return new AdminRequest.RecordWrite(
-        write.source(),
-        write.generation(),
-        write.keyHash() ^ callerHash,
-        write.rowsHash(),
-        write.createdMicros(),
-        write.correctionToken());
+  long qualifyKeyHash(long keyHash, String caller) {
+    return hasAuthenticatedCallers
+        ? keyHash ^ HexFormat.fromHexDigitsToLong(computeHash(caller), 0, 2 * Long.BYTES)
+        : keyHash;
   }
 
   /**

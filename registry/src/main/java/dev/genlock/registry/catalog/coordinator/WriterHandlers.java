@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
@@ -40,7 +41,8 @@ final class WriterHandlers {
                 Trait.ALLOWED_DURING_RESTORE)
             .setPreparation(WriterHandlers::prepareWrite)
             .setExecution((request, command) -> command.recordWrite(request)),
-        RequestHandler.forChange(AdminRequest.RecordCorrection.class)
+        RequestHandler.forQuery(AdminRequest.GetRecordedWrite.class, WriterHandlers::findWrite),
+RequestHandler.forChange(AdminRequest.RecordCorrection.class)
             .setEdit(
                 (request, command) -> SourceManager.recordCorrection(command.editor, request)));
   }
@@ -56,7 +58,12 @@ final class WriterHandlers {
   private static CompletableFuture<byte[]> prepareWrite(
       AdminRequest.RecordWrite request, RequestContext context) {
     AdminRequest.RecordWrite qualified =
-        context.services.keys.qualifyWrite(request, context.options.caller());
+        new AdminRequest.RecordWrite(request.source(), request.generation(), context.services.keys.qualifyKeyHash(request.keyHash(), context.options.caller()), request.rowsHash(), request.createdMicros(), request.correctionToken());
     return new RequestContext(qualified, Leader.INTERNAL, context.services).commit();
+  }
+
+  private static CreatedTimeReply findWrite(AdminRequest.GetRecordedWrite query, RequestContext context) {
+    long keyHash = context.services.keys.qualifyKeyHash(query.keyHash(), context.options.caller());
+    return context.leader.host.getCatalogTables().writes().findReply(keyHash, query.rowsHash());
   }
 }

@@ -53,7 +53,7 @@ public final class CommandContext {
   public CreatedTimeReply recordWrite(AdminRequest.RecordWrite write) {
     int sourceId = editor.getSource(write.source(), write.generation()).id();
     writes = writes.withWrite(write, sourceId, editor.nowMicros);
-    return writes.getReply(write.keyHash());
+    return writes.findReply(write.keyHash(), write.rowsHash());
   }
 
   /** Saves {@code reservation}, which replaces the earlier one of its load. */

@@ -77,20 +77,24 @@ public record WriteLedger(
     return ledger;
   }
 
-  /** Returns the proposal of the first request with {@code keyHash}, which must be recorded. */
-  public CreatedTimeReply getReply(long keyHash) {
-    Entry first = Objects.requireNonNull(findEntry(keyHash));
+  /**
+   * Returns the proposal of the first request with {@code keyHash}, or {@link CreatedTimeReply#NONE}.
+   *
+   * @throws GenlockException CONFLICT if that request had another {@code rowsHash}
+   */
+  public CreatedTimeReply findReply(long keyHash, long rowsHash) {
+    Entry first = findEntry(keyHash);
+    if (first == null) {
+      return CreatedTimeReply.NONE;
+    } else if (first.rowsHash() != rowsHash) {
+      throw new GenlockException(ErrorCode.CONFLICT, "the key was already used with different rows");
+    }
     return new CreatedTimeReply(first.createdMicros(), first.correctionToken());
   }
 
   /** Returns the ledger with {@code write}, unless its key is recorded already. */
   public WriteLedger withWrite(AdminRequest.RecordWrite write, int sourceId, long nowMicros) {
-    Entry first = findEntry(write.keyHash());
-    if (first != null) {
-      if (first.rowsHash() != write.rowsHash()) {
-        throw new GenlockException(
-            ErrorCode.CONFLICT, "the key was already used with different rows");
-      }
+    if (!findReply(write.keyHash(), write.rowsHash()).equals(CreatedTimeReply.NONE)) {
       return this;
     }
     boolean isCorrection = write.correctionToken() != null;

@@ -19,7 +19,7 @@ class WriteLedgerTest {
   private CreatedTimeReply recordWrite(
       AdminRequest.RecordWrite write, int sourceId, long nowMicros) {
     ledger = ledger.withWrite(write, sourceId, nowMicros);
-    return ledger.getReply(write.keyHash());
+    return ledger.findReply(write.keyHash(), write.rowsHash());
   }
 
   private long recordWrite(int sourceId, long keyHash, long nowMicros) {
