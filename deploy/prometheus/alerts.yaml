@@ -11,7 +11,7 @@ groups:
         expr: max(genlock_registry_leading) == 0 or absent(genlock_registry_leading)
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "The registry has no leader, so all reads and writes are refused"}
+        annotations: {summary: "The registry has no leader, so changes fail and no failed store node is replaced"}
       - alert: GenlockLeaseLost
         expr: genlock_store_lease_remaining_seconds == 0
         for: 30s

@@ -21,7 +21,13 @@ MUTATIONS = [
     ),
     Mutation(
         "delegate-activation-term",
-        [("Delegate", "activatedEpoch >= image.getDelegateTerm().firstEpoch()", "activatedEpoch > 0")],
+        [
+            (
+                "Delegate",
+                "activatedEpoch >= image.getDelegateTerm().firstEpoch()",
+                "activatedEpoch > 0",
+            )
+        ],
         "store",
         "DelegateTest",
     ),
@@ -33,13 +39,25 @@ MUTATIONS = [
     ),
     Mutation(
         "delegate-pledge-term",
-        [("DelegateRound", "grant.pledgedEpoch() >= term.firstEpoch()", "grant.pledgedEpoch() > 0")],
+        [
+            (
+                "DelegateRound",
+                "grant.pledgedEpoch() >= term.firstEpoch()",
+                "grant.pledgedEpoch() > 0",
+            )
+        ],
         "store",
         "DelegateRoundTest",
     ),
     Mutation(
         "delegate-majority-needs-pledges",
-        [("DelegateSession", "round.hasMajority() && delegate.isActivated()", "round.hasMajority()")],
+        [
+            (
+                "DelegateSession",
+                "round.hasMajority() && delegate.isActivated()",
+                "round.hasMajority()",
+            )
+        ],
         "simulator",
         "LeaseDelegateTest#unpledgedMajorityLosesItsLeaseWhenTheRegistryContinuesWithoutIt",
     ),

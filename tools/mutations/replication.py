@@ -3,7 +3,7 @@
 from mutations import Mutation
 
 MUTATIONS = [
-    Mutation("fence-wait", [("ImageHistory", ">= LeaseTimes.FENCE_NANOS", ">= 0")]),
+    Mutation("fence-wait", [("EpochFence", ">= LeaseTimes.FENCE_NANOS", ">= 0")]),
     Mutation(
         "node-lease-check",
         [
@@ -89,7 +89,7 @@ MUTATIONS = [
         "client-lease-check",
         [("ReadDispatcher", "leaseMicros * LEASE_NANOS_PER_MICRO", "3_600_000_000_000L")],
     ),
-    Mutation("admission-fence", [("AdmissionFence", "if (delayNanos > 0)", "if (false)")]),
+    Mutation("admission-fence", [("AdmissionFence", "host.getFencedEpoch() >= epoch", "true")]),
     Mutation(
         "barrier",
         [
@@ -294,7 +294,7 @@ MUTATIONS = [
     Mutation("lagging-source-gate", [("Gates", "checkContinuity(view, refusals);", "")]),
     Mutation(
         "reshard-fence-wait",
-        [("ReshardPlanner", "elapsedNanos >= LeaseTimes.FENCE_NANOS", "true")],
+        [("ReshardPlanner", "fencedEpoch >= reshard.phaseEpoch()", "true")],
     ),
     Mutation(
         "reshard-acknowledged-epoch",

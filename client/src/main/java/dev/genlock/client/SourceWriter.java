@@ -1,6 +1,5 @@
 package dev.genlock.client;
 
-import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
@@ -11,6 +10,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
@@ -225,7 +225,9 @@ public final class SourceWriter {
     CreatedTimeReply first = recorder.findCorrection(source, key, options.caller(), rowBlock);
     if (first.equals(CreatedTimeReply.NONE)) {
       CorrectionToken token = context.await(() -> prepareCorrectionAsync(rows, options));
-      first = recorder.recordWrite(source, key, options.caller(), ClientRequest.WriteKind.OVERWRITE, rowBlock, token);
+      first =
+          recorder.recordWrite(
+              source, key, options.caller(), ClientRequest.WriteKind.OVERWRITE, rowBlock, token);
     }
     String firstToken = first.correctionToken();
     if (firstToken == null || firstToken.isEmpty()) {

@@ -49,19 +49,26 @@ final class WriteRecorder {
             computeRowsHash(key, kind, rowBlock),
             token == null ? context.reserveCreatedTime() : token.getCreatedMicros(),
             token == null ? null : token.toString()),
-        idempotencyKey, caller);
+        idempotencyKey,
+        caller);
   }
 
   /** Returns the first attempt of a correction, or {@link CreatedTimeReply#NONE}. */
-  CreatedTimeReply findCorrection(SourceGeneration source, String idempotencyKey, String caller, byte[] rowBlock) {
+  CreatedTimeReply findCorrection(
+      SourceGeneration source, String idempotencyKey, String caller, byte[] rowBlock) {
     byte[] key = encodeKey(source, idempotencyKey);
     return callRegistry(
         new AdminRequest.GetRecordedWrite(
-            source.definition().name(), source.number(), computeHash(key), computeRowsHash(key, ClientRequest.WriteKind.OVERWRITE, rowBlock)),
-        idempotencyKey, caller);
+            source.definition().name(),
+            source.number(),
+            computeHash(key),
+            computeRowsHash(key, ClientRequest.WriteKind.OVERWRITE, rowBlock)),
+        idempotencyKey,
+        caller);
   }
 
-  private CreatedTimeReply callRegistry(AdminRequest<CreatedTimeReply> request, String idempotencyKey, String caller) {
+  private CreatedTimeReply callRegistry(
+      AdminRequest<CreatedTimeReply> request, String idempotencyKey, String caller) {
     try {
       return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller));
     } catch (GenlockException e) {

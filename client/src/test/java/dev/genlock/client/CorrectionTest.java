@@ -26,7 +26,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorrectionTest extends ClientFixture {
   private static final long EVENT_MICROS = 1_000_000;
@@ -163,7 +162,6 @@ class CorrectionTest extends ClientFixture {
   }
 
   @Test
-  
   void recordedCorrectionIsRepeatedWhileALaterRowIsInTheFuture() {
     SourceWriter writer = openWriter();
     storedMicros = 5_000_000;
@@ -214,7 +212,11 @@ class CorrectionTest extends ClientFixture {
     }
     AdminEnvelope call = AdminCodec.decodeRequest(admin.request());
     if (call.request().getClass() == unavailableRequestType) {
-      return new ClientReply.Admin(AdminCodec.encodeFailure(ErrorCode.UNAVAILABLE, "no leader")); } else if (call.request() instanceof AdminRequest.GetRecordedWrite query) { return new ClientReply.Admin(AdminCodec.encodeReply(ledger.getOrDefault(query.keyHash(), CreatedTimeReply.NONE))); }
+      return new ClientReply.Admin(AdminCodec.encodeFailure(ErrorCode.UNAVAILABLE, "no leader"));
+    } else if (call.request() instanceof AdminRequest.GetRecordedWrite query) {
+      return new ClientReply.Admin(
+          AdminCodec.encodeReply(ledger.getOrDefault(query.keyHash(), CreatedTimeReply.NONE)));
+    }
     return new ClientReply.Admin(
         repliesByKey.computeIfAbsent(call.options().idempotencyKey(), key -> executeCall(call)));
   }
@@ -235,7 +237,7 @@ class CorrectionTest extends ClientFixture {
   }
 
   private byte[] executeCall(AdminEnvelope call) {
-    
+
     return AdminCodec.encodeReply(
         call.request() instanceof AdminRequest.RecordWrite write
             ? ledger.computeIfAbsent(

@@ -68,11 +68,11 @@ class AlertEndToEndTest {
         cluster.getProcesses().killNode("registry-1");
         // The gateway exports no status without a registry. An increase alerts for 15 minutes.
         firingAlerts.removeAll(List.of("GenlockSourceLagging", "GenlockRollbackUnavailable"));
-        expectAlerts(
-            "GenlockNodeDown",
-            "GenlockNoRegistryLeader",
-            "GenlockLeaseLost",
-            "GenlockStatusUnavailable");
+        expectAlerts("GenlockNodeDown", "GenlockNoRegistryLeader", "GenlockStatusUnavailable");
+
+        // The last store node is no majority of the lease delegates.
+        List.of("store-1", "store-2").forEach(cluster.getProcesses()::killNode);
+        expectAlerts("GenlockLeaseLost");
       }
 
       // A new server never sees the count rise, as after a rejection before the first scrape.

@@ -548,7 +548,7 @@ class ConsoleEndToEndTest {
     openLink("Views");
     waitUntilShown("1–25 of");
     cluster.killNode(followers.getLast().getId());
-    waitUntilShown("the registry has lost its majority");
+    waitUntilShown("it is busy or has no leader, and reads continue");
 
     cluster.killNode(cluster.getNodes(NodeRole.GATEWAY).getFirst().getId());
     waitUntilShown("the gateway at " + cluster.getUrl().getAuthority() + " does not answer");

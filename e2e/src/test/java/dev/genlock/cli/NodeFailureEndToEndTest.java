@@ -2,12 +2,16 @@ package dev.genlock.cli;
 
 import static dev.genlock.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +105,27 @@ class NodeFailureEndToEndTest {
     processes.killNode("registry-1");
     pushNewRows();
     assertAllRowsAreServed();
+  }
+
+  @Test
+  void newGatewayReadsAndWritesWithoutTheRegistry() {
+    assertAllRowsAreServed();
+    processes.getNodes(NodeRole.REGISTRY).forEach(node -> processes.killNode(node.getId()));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .during(Duration.ofNanos(LeaseTimes.FENCE_NANOS))
+        .untilAsserted(this::assertAllRowsAreServed);
+
+    processes.killNode("gateway-1");
+    processes.startNode("gateway-1");
+    pushNewRows();
+    assertAllRowsAreServed();
+
+    processes.killNode("store-1");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .during(Duration.ofNanos(LeaseTimes.FENCE_NANOS))
+        .untilAsserted(this::assertAllRowsAreServed);
   }
 
   /** Writes new keys, each with 60 times its key as the value in seconds. */

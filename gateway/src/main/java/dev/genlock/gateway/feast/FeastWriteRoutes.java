@@ -1,13 +1,12 @@
 package dev.genlock.gateway.feast;
 
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
@@ -53,9 +52,9 @@ public final class FeastWriteRoutes {
 
   private final GenlockClient client;
   private final WriterCache writers;
-  
-/** An entry is checked again in the background, so that no write waits for the registry. */
-private final LoadingCache<ViewOfSource, @Nullable Boolean> knownViews =
+
+  /** An entry is checked again in the background, so that no write waits for the registry. */
+  private final LoadingCache<ViewOfSource, @Nullable Boolean> knownViews =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_VIEW_COUNT)
           .refreshAfterWrite(Duration.ofMinutes(1))

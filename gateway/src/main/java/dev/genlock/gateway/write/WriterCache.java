@@ -12,7 +12,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the writers of a gateway. Opening one waits for a lease renewal, so that an acknowledged retirement applies to the next write. If neither the registry nor enough lease delegates answer, a write uses the previous writer, whose columns cannot have changed. Thread-safe.
+ * Opens the writers of a gateway. Opening one waits for a lease renewal, so that an acknowledged
+ * retirement applies to the next write. If neither the registry nor enough lease delegates answer,
+ * a write uses the previous writer, whose columns cannot have changed. Thread-safe.
  */
 public final class WriterCache {
   private static final int MAX_COLUMN_COUNT = 100_000;

@@ -133,8 +133,9 @@ public final class KafkaIngester implements AutoCloseable {
         while (!stopping) {
           ingester.refreshTopic();
           copyRecords();
-          ingester.startCheckpoint(); }
-ingester.saveProgress();
+          ingester.startCheckpoint();
+        }
+        ingester.saveProgress();
       }
       termination.complete(null);
     } catch (KafkaException | SchemaRegistryException error) {

@@ -59,6 +59,9 @@ interface RowSink {
   /** Reports an invalid record with the next checkpoint. */
   void recordRejection(String reason);
 
-  /** Saves {@code state} and states its interval, after all earlier checkpoints. It fails with {@link GenlockException}. */
-CompletableFuture<Void> saveCheckpoint(KafkaResumeState state);
+  /**
+   * Saves {@code state} and states its interval, after all earlier checkpoints. It fails with
+   * {@link GenlockException}.
+   */
+  CompletableFuture<Void> saveCheckpoint(KafkaResumeState state);
 }

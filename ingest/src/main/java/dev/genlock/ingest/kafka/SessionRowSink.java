@@ -126,7 +126,8 @@ final class SessionRowSink implements RowSink {
     session.setResumeState(state.encode());
     session.setCompleteSince(
         convertToInstant(state.interval().getSinceMicros()), state.interval().describeStart());
-    return session.checkpointAsync(state.listPositions(), convertToInstant(state.interval().watermarkMicros()));
+    return session.checkpointAsync(
+        state.listPositions(), convertToInstant(state.interval().watermarkMicros()));
   }
 
   private static long convertToMicros(@Nullable Instant time) {

@@ -1,12 +1,12 @@
 package dev.genlock.ingest.kafka;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The steps that copy a {@link RecordSource} to a {@link RowSink}. Its caller repeats {@link
- * #refreshTopic}, {@link #copyRecords} and {@link #startCheckpoint} on one thread, and may abandon it
- * between any two of their effects, as a crash does.
+ * #refreshTopic}, {@link #copyRecords} and {@link #startCheckpoint} on one thread, and may abandon
+ * it between any two of their effects, as a crash does.
  */
 final class TopicIngester {
   private static final Logger LOG = LoggerFactory.getLogger(TopicIngester.class);
@@ -25,8 +25,8 @@ final class TopicIngester {
   private @Nullable TopicPass pass;
   private volatile @Nullable KafkaResumeState savedState;
 
-/** The last checkpoint. It fails only with an error that must end the ingester. */
-private CompletableFuture<Boolean> checkpoint = CompletableFuture.completedFuture(true);
+  /** The last checkpoint. It fails only with an error that must end the ingester. */
+  private CompletableFuture<Boolean> checkpoint = CompletableFuture.completedFuture(true);
 
   private @Nullable KafkaResumeState stateBeforeRejections;
 
@@ -172,11 +172,14 @@ private CompletableFuture<Boolean> checkpoint = CompletableFuture.completedFutur
 
   private void sendState(KafkaResumeState state) {
     if (!isRegistryReachable || !state.equals(savedState)) {
-      checkpoint = context.sink().saveCheckpoint(state).handle((_, error) -> recordOutcome(state, error));
+      checkpoint =
+          context.sink().saveCheckpoint(state).handle((_, error) -> recordOutcome(state, error));
     }
   }
 
-  /** Returns whether {@code state} is saved. It runs on the thread that completes the checkpoint. */
+  /**
+   * Returns whether {@code state} is saved. It runs on the thread that completes the checkpoint.
+   */
   private boolean recordOutcome(KafkaResumeState state, @Nullable Throwable error) {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     if (cause == null) {

@@ -45,7 +45,9 @@ class CheckpointOutageTest extends IngestFixture {
     copyRow(1);
     unanswered.completeExceptionally(new GenlockException(ErrorCode.WRITER_FENCED, "replaced"));
 
-    assertThatThrownBy(node::startCheckpoint).isInstanceOf(GenlockException.class).hasMessage("replaced");
+    assertThatThrownBy(node::startCheckpoint)
+        .isInstanceOf(GenlockException.class)
+        .hasMessage("replaced");
   }
 
   private void copyRow(long value) {

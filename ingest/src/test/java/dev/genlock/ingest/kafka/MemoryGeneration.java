@@ -47,9 +47,9 @@ final class MemoryGeneration {
           null);
 
   /** If not null, the result of every checkpoint, which then saves nothing. */
-@Nullable CompletableFuture<Void> heldCheckpoint;
+  @Nullable CompletableFuture<Void> heldCheckpoint;
 
-private final Random random;
+  private final Random random;
   private final SourceRowEncoder encoder = new SourceRowEncoder(DEFINITION);
   private final Map<ByteBuffer, byte[]> rows = new HashMap<>();
   private final List<Runnable> pendingBlocks = new ArrayList<>();
@@ -224,7 +224,9 @@ private final Random random;
 
       @Override
       public CompletableFuture<Void> saveCheckpoint(KafkaResumeState state) {
-if (heldCheckpoint != null) { return heldCheckpoint; }
+        if (heldCheckpoint != null) {
+          return heldCheckpoint;
+        }
         knownPartitions.addAll(state.listPositions().keySet());
         // As in the registry, the positions of a replaced topic stay.
         Map<String, Long> positions =
@@ -237,7 +239,7 @@ if (heldCheckpoint != null) { return heldCheckpoint; }
                 state.interval().getSinceMicros(),
                 state.interval().watermarkMicros(),
                 KafkaResumeState.decode(state.encode())));
-return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(null);
       }
     };
   }

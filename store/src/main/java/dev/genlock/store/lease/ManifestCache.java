@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestCache {
   private static final long PAUSE_NANOS = 10_000_000;
-  private static final long SCAN_INTERVAL_NANOS = 1_000_000_000L;
+
+  /** Keeps the scans of a large catalog to about 1% of the loop's time. */
+  private static final long SCAN_PAUSE_PER_ROUTE_NANOS = 10_000;
 
   /** No longer request can be a {@link AdminRequest.GetManifest} of an admitted manifest. */
   private static final int MAX_REQUEST_BYTES = 1024;
@@ -72,7 +74,11 @@ final class ManifestCache {
   void followImage(ClusterImage image) {
     if (image.deployments() != scannedDeployments && loop.getNanoTime() - nextScanNanos >= 0) {
       scannedDeployments = image.deployments();
-      nextScanNanos = loop.getNanoTime() + SCAN_INTERVAL_NANOS;
+      long routeCount =
+          scannedDeployments.values().stream()
+              .mapToLong(deployment -> deployment.routes().size())
+              .sum();
+      nextScanNanos = loop.getNanoTime() + routeCount * SCAN_PAUSE_PER_ROUTE_NANOS;
       scanDeployments();
     }
     fetchNextManifest();

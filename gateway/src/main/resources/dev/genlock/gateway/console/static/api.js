@@ -64,8 +64,8 @@ export async function diagnoseOutage() {
     const { status, body } = await sendRequest("health", {}, HEALTH_TIMEOUT_MILLIS);
     if (body.error?.code === "CLOCK_SKEW") return body.error.message;
     return status === 200
-      ? "the registry has not answered yet; it is busy or has no leader"
-      : "the registry has lost its majority, or this gateway reaches no store node with a lease";
+      ? "the registry has not answered yet; it is busy or has no leader, and reads continue"
+      : "this gateway reaches no store node with a lease";
   } catch (error) {
     return error.message;
   }

@@ -3,7 +3,6 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
-import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.codec.MessageCodec;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

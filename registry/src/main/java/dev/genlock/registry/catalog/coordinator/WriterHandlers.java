@@ -1,8 +1,8 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
@@ -42,7 +42,7 @@ final class WriterHandlers {
             .setPreparation(WriterHandlers::prepareWrite)
             .setExecution((request, command) -> command.recordWrite(request)),
         RequestHandler.forQuery(AdminRequest.GetRecordedWrite.class, WriterHandlers::findWrite),
-RequestHandler.forChange(AdminRequest.RecordCorrection.class)
+        RequestHandler.forChange(AdminRequest.RecordCorrection.class)
             .setEdit(
                 (request, command) -> SourceManager.recordCorrection(command.editor, request)));
   }
@@ -58,11 +58,18 @@ RequestHandler.forChange(AdminRequest.RecordCorrection.class)
   private static CompletableFuture<byte[]> prepareWrite(
       AdminRequest.RecordWrite request, RequestContext context) {
     AdminRequest.RecordWrite qualified =
-        new AdminRequest.RecordWrite(request.source(), request.generation(), context.services.keys.qualifyKeyHash(request.keyHash(), context.options.caller()), request.rowsHash(), request.createdMicros(), request.correctionToken());
+        new AdminRequest.RecordWrite(
+            request.source(),
+            request.generation(),
+            context.services.keys.qualifyKeyHash(request.keyHash(), context.options.caller()),
+            request.rowsHash(),
+            request.createdMicros(),
+            request.correctionToken());
     return new RequestContext(qualified, Leader.INTERNAL, context.services).commit();
   }
 
-  private static CreatedTimeReply findWrite(AdminRequest.GetRecordedWrite query, RequestContext context) {
+  private static CreatedTimeReply findWrite(
+      AdminRequest.GetRecordedWrite query, RequestContext context) {
     long keyHash = context.services.keys.qualifyKeyHash(query.keyHash(), context.options.caller());
     return context.leader.host.getCatalogTables().writes().findReply(keyHash, query.rowsHash());
   }

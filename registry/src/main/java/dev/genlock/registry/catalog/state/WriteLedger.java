@@ -8,7 +8,6 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeReply;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -78,7 +77,8 @@ public record WriteLedger(
   }
 
   /**
-   * Returns the proposal of the first request with {@code keyHash}, or {@link CreatedTimeReply#NONE}.
+   * Returns the proposal of the first request with {@code keyHash}, or {@link
+   * CreatedTimeReply#NONE}.
    *
    * @throws GenlockException CONFLICT if that request had another {@code rowsHash}
    */
@@ -87,7 +87,8 @@ public record WriteLedger(
     if (first == null) {
       return CreatedTimeReply.NONE;
     } else if (first.rowsHash() != rowsHash) {
-      throw new GenlockException(ErrorCode.CONFLICT, "the key was already used with different rows");
+      throw new GenlockException(
+          ErrorCode.CONFLICT, "the key was already used with different rows");
     }
     return new CreatedTimeReply(first.createdMicros(), first.correctionToken());
   }
