@@ -65,7 +65,7 @@ final class IngestOptions {
       names = "--complete-since",
       paramLabel = "TIME",
       description =
-          "Ingest: states that no record which the broker deleted before this writer's first start is newer.")
+          "Ingest: states that no record which the broker deleted before this writer's first start is newer, and that the topic of an event source has every event from then on.")
   private @Nullable String completeSince;
 
   @Option(

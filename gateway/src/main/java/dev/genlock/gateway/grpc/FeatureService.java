@@ -21,6 +21,7 @@ import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.GroupingKeys;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
@@ -294,6 +295,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   private static List<ByteString> encodeIdentities(
       SourceWriter writer, List<Map<String, @Nullable Object>> rows) {
     SourceRowEncoder encoder = new SourceRowEncoder(writer.getSource().definition());
+    GroupingKeys groupingKeys = new GroupingKeys(writer.getSource().definition());
     List<ByteString> identities = new ArrayList<>();
     for (Map<String, @Nullable Object> row : rows) {
       RowBlockWriter block = new RowBlockWriter();
@@ -301,7 +303,8 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       encoder.appendTo(block, writer.getSource().id(), row, Long.MIN_VALUE);
       RowBlockReader entry = block.createReader();
       entry.next();
-      identities.add(ByteString.copyFrom(RowTies.encodeIdentity(entry)));
+      identities.add(
+          ByteString.copyFrom(groupingKeys.appendKeys(RowTies.encodeIdentity(entry), entry)));
     }
     return identities;
   }

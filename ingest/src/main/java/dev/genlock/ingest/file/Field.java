@@ -5,8 +5,10 @@ import dev.genlock.core.definition.ValueType;
 /** A column to read from a file. */
 public record Field(String name, ValueType type, Kind kind) {
   public enum Kind {
-    /** A key or the event time, which every row has. */
+    /** A key, an event id or the event time, which every row has. */
     IDENTITY,
+    /** Like {@link #REQUIRED}, for the key of another grouping of an event source. */
+    NULLABLE_KEY,
     /** A file without the column is refused, but its values may be null. */
     REQUIRED,
     OPTIONAL,
@@ -19,6 +21,6 @@ public record Field(String name, ValueType type, Kind kind) {
   }
 
   boolean isRequired() {
-    return kind == Kind.IDENTITY || kind == Kind.REQUIRED;
+    return kind == Kind.IDENTITY || kind == Kind.REQUIRED || kind == Kind.NULLABLE_KEY;
   }
 }

@@ -38,7 +38,8 @@ record FieldConverter(FileOptions options) {
       return null;
     } else if (field.kind() == Field.Kind.UNTYPED) {
       return new UntypedValue(text, false);
-    } else if (field.kind() == Field.Kind.IDENTITY && field.type() == ValueType.STRING) {
+    } else if ((field.kind() == Field.Kind.IDENTITY || field.kind() == Field.Kind.NULLABLE_KEY)
+        && field.type() == ValueType.STRING) {
       try {
         ValueText.checkNotRounded(text);
       } catch (GenlockException e) {

@@ -36,14 +36,25 @@ final class IntervalTracker {
   private long watermarkMicros;
   private boolean hasLossSinceCapture;
 
-  /** {@code completeSinceMicros} is {@code --complete-since}, or {@link Long#MAX_VALUE}. */
+  /**
+   * @param completeSinceMicros {@code --complete-since}, or {@link Long#MAX_VALUE}
+   * @param hasEvents whether that time also applies to a topic that has all its records, because it
+   *     dates the history of an event source
+   */
   IntervalTracker(
-      Interval interval, long completeSinceMicros, LongSupplier clusterClock, Counter lossCounter) {
+      Interval interval,
+      long completeSinceMicros,
+      boolean hasEvents,
+      LongSupplier clusterClock,
+      Counter lossCounter) {
     this.completeSinceMicros = completeSinceMicros;
     this.clusterClock = clusterClock;
     this.lossCounter = lossCounter;
     firstStartMicros = interval.firstStartMicros();
-    removedUntilMicros = interval.removedUntilMicros();
+    removedUntilMicros =
+        hasEvents && completeSinceMicros != Long.MAX_VALUE
+            ? completeSinceMicros
+            : interval.removedUntilMicros();
     lostUntilMicros = interval.lostUntilMicros();
     lossCause = interval.lossCause();
     watermarkMicros = interval.watermarkMicros();

@@ -4,12 +4,14 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.core.row.GroupingKeys;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
@@ -44,6 +46,7 @@ final class RecordDecoder {
   private final SourceGeneration source;
   private final IngestSettings settings;
   private final SourceRowEncoder encoder;
+  private final GroupingKeys groupingKeys;
   private final List<String> keyFields;
   private final List<String> timestampFields = new ArrayList<>();
   private final RecordParser parser;
@@ -55,7 +58,14 @@ final class RecordDecoder {
     this.settings = settings;
     Set<String> knownFields = new HashSet<>();
     SourceDefinition definition = source.definition();
+    if (definition.isEventSource() && settings.envelope() == Envelope.DEBEZIUM) {
+      throw invalidArgument(
+          "--envelope debezium does not apply to the event source %s: an update would not retract the event's earlier time and keys"
+              .formatted(definition.name()));
+    }
+    Names.checkWholeSource(definition.name());
     encoder = new SourceRowEncoder(definition);
+    groupingKeys = new GroupingKeys(definition);
     KeyCodec keyCodec = KeyCodec.of(definition.entities());
     keyFields = keyCodec.getFields();
     timestampFields.add(definition.timestampField());
@@ -135,6 +145,9 @@ final class RecordDecoder {
     }
     Map<String, @Nullable Object> fields = row.fields();
     requireColumns(fields);
+    if (source.definition().isEventSource()) {
+      return decodeEvent(fields);
+    }
     byte[] key = encodeKey(fields);
     if (settings.envelope() == Envelope.DEBEZIUM) {
       ChangeValues.convertFields(
@@ -151,9 +164,28 @@ final class RecordDecoder {
         row.startsSnapshot());
   }
 
+  /** The record key of an event identifies nothing, so it is not read. */
+  private DecodedRow decodeEvent(Map<String, @Nullable Object> fields) {
+    // The key holds the event time, which this converts.
+    byte[] bytes = encodeRow(fields);
+    byte[] key = encodeKey(fields);
+    try {
+      groupingKeys.checkKeys(fields::get, key);
+    } catch (GenlockException error) {
+      throw omitValue(error);
+    }
+    return new DecodedRow(
+        key, bytes, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null, false, null, false);
+  }
+
   /** Returns the delete of the record's key, dated at the record's timestamp. */
   private DecodedRow decodeDelete(
       ConsumerRecord<byte[], byte[]> record, @Nullable Long orderMicros) {
+    if (source.definition().isEventSource()) {
+      throw new AmbiguousRecordException(
+          "the record has no value, so it names no event of %s. Make the producer retract an event with _delete, its keys, its time and its id."
+              .formatted(source.definition().name()));
+    }
     if (record.key() == null) {
       throw invalidArgument("a delete needs a record key");
     }

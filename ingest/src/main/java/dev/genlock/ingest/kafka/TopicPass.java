@@ -52,6 +52,7 @@ final class TopicPass {
         new IntervalTracker(
             state.interval(),
             completeSince == null ? Long.MAX_VALUE : Timestamps.toMicros(completeSince),
+            context.source().definition().isEventSource(),
             context::getClusterMicros,
             context.metrics().losses());
     createCursors(state);

@@ -3,12 +3,17 @@ package dev.genlock.ingest.load;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.EventKey;
+import dev.genlock.core.row.GroupingKeys;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.RowConsumer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class BlockEncoder implements RowConsumer {
   private static final int BLOCK_BYTES = 512 << 10;
 
+  private final GroupingKeys groupingKeys;
+  private final Map<String, Integer> fieldIndexes = new HashMap<>();
   private final SourceGeneration source;
   private final SourceFields fields;
   private final long loadTimeMicros;
@@ -38,6 +45,8 @@ final class BlockEncoder implements RowConsumer {
     keyCodec = KeyCodec.of(source.definition().entities());
     writer = new RowWriter(RowLayout.of(source.definition()));
     keyParts = new Object[fields.getKeyCount()];
+    groupingKeys = new GroupingKeys(source.definition());
+    fields.getFields().forEach(field -> fieldIndexes.put(field.name(), fieldIndexes.size()));
   }
 
   static void checkNotFuture(String name, long micros, long nowMicros) {
@@ -60,6 +69,10 @@ final class BlockEncoder implements RowConsumer {
     long createdTimeMicros = fields.getCreatedTimeMicros(values, loadTimeMicros);
     checkNotFuture(fields.getEventTimeName(), eventTimeMicros, loadTimeMicros);
     checkNotFuture(fields.getCreatedTimeName(), createdTimeMicros, loadTimeMicros);
+    if (source.definition().isEventSource()) {
+      key = EventKey.encode(key, eventTimeMicros, fields.getEventId(values));
+      groupingKeys.checkKeys(name -> values[Objects.requireNonNull(fieldIndexes.get(name))], key);
+    }
     appendRow(key, fields.encodeRow(values, eventTimeMicros, createdTimeMicros, writer));
   }
 

@@ -4,6 +4,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.client.ReplaceLoad;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
+import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.SourceGeneration;
@@ -50,9 +51,7 @@ public final class ClusterLoadTarget implements LoadTarget {
 
   @Override
   public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
-    return client
-        .getBulkClient()
-        .writeBlockAndCountAsync(source.keyspaceId(), rowBlock, WriteKind.LOAD, null);
+    return writer.writeBlockAsync(rowBlock, new WriteMode(WriteKind.LOAD, null));
   }
 
   @Override

@@ -36,7 +36,7 @@ final class LoadInput {
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     files = DataFiles.findFiles(request.patterns());
     rows = files.openRows(database, fields.getFields(), request.fileOptions());
-    tiedRows = new TiedRows(database, loadTimeMicros);
+    tiedRows = new TiedRows(database, source.definition(), loadTimeMicros);
   }
 
   /** Runs the first pass, which throws the first error in file order. */

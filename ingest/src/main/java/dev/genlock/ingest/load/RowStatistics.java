@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -34,7 +35,11 @@ final class RowStatistics {
       oldestMicros = Math.min(oldestMicros, eventMicros);
       byteCount += row.getKeyLength() + row.getRowLength();
       long hash = KeyHash.compute(bytes, row.getKeyOffset(), row.getKeyLength());
-      sampler.addRow(hash, row);
+      // The retraction of an event is no valid row until it is copied to the groupings.
+      if (!RowHeader.isTombstone(bytes, row.getRowOffset())
+          || !EventKey.isEventKey(bytes, row.getKeyOffset(), row.getKeyLength())) {
+        sampler.addRow(hash, row);
+      }
       if (hash % KEY_SAMPLING_INTERVAL == 0) {
         sampledKeyHashes.add(hash);
       }

@@ -6,6 +6,7 @@ import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
@@ -26,6 +27,15 @@ public final class SourceFields {
   private final int keyCount;
   private final int createdTimeIndex;
 
+  /** The column of the event id, or -1. */
+  private final int idColumn;
+
+  /** The first column that is the key field of another grouping, or else the number of columns. */
+  private final int firstKeyColumn;
+
+  /** See {@link SourceRowEncoder}. */
+  private final boolean retractionHasKeys;
+
   /**
    * Uses {@code _created_time}, if a file has it, when {@code createdTimeColumn} is null.
    *
@@ -34,6 +44,10 @@ public final class SourceFields {
   public SourceFields(
       SourceDefinition source, @Nullable String createdTimeColumn, IntPredicate isRequired) {
     keyCount = source.entities().size();
+    idColumn =
+        source.isEventSource() ? source.findColumnIndex(source.requireEvents().idField()) : -1;
+    firstKeyColumn = source.listDeclaredColumns().size();
+    retractionHasKeys = source.countGroupings() > 1 && source.getGroupingIndex() == 0;
     source
         .entities()
         .forEach(entity -> fields.add(new Field(entity.key(), entity.type(), Kind.IDENTITY)));
@@ -41,7 +55,13 @@ public final class SourceFields {
     for (int index = 0; index < source.columns().size(); index++) {
       ColumnDefinition column = source.columns().get(index);
       boolean required = isRequired.test(index) || column.name().equals(createdTimeColumn);
-      fields.add(new Field(column.name(), column.type(), required ? Kind.REQUIRED : Kind.OPTIONAL));
+      Kind kind = required ? Kind.REQUIRED : Kind.OPTIONAL;
+      if (index == idColumn) {
+        kind = Kind.IDENTITY;
+      } else if (required && index >= firstKeyColumn) {
+        kind = Kind.NULLABLE_KEY;
+      }
+      fields.add(new Field(column.name(), column.type(), kind));
     }
     String name =
         createdTimeColumn == null ? SourceRowEncoder.CREATED_TIME_FIELD : createdTimeColumn;
@@ -91,6 +111,17 @@ public final class SourceFields {
         : defaultMicros;
   }
 
+  /** Returns the id of an event as a Long or a String. */
+  public Object getEventId(@Nullable Object[] values) {
+    int index = keyCount + 1 + idColumn;
+    Object id = values[index];
+    if (id == null) {
+      throw invalidArgument(
+          "column " + fields.get(index).name() + ": the event id is missing or null");
+    }
+    return id;
+  }
+
   public boolean isDelete(@Nullable Object[] values) {
     return values[values.length - 1] instanceof Boolean delete && delete;
   }
@@ -98,18 +129,25 @@ public final class SourceFields {
   /** Writes {@code values} as a source row or a tombstone, and returns its size. */
   public int encodeRow(
       @Nullable Object[] values, long eventTimeMicros, long createdTimeMicros, RowWriter writer) {
-    if (isDelete(values)) {
+    boolean isDelete = isDelete(values);
+    if (isDelete && !retractionHasKeys) {
       return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
     }
     writer.begin(eventTimeMicros, createdTimeMicros);
-    for (int column = 0; column < writer.getLayout().getColumnCount(); column++) {
+    for (int column = isDelete ? firstKeyColumn : 0;
+        column < writer.getLayout().getColumnCount();
+        column++) {
       try {
         setColumn(writer, column, values[keyCount + 1 + column]);
       } catch (GenlockException e) {
         throw e.withContext("column " + writer.getLayout().getName(column));
       }
     }
-    return writer.finish();
+    int length = writer.finish();
+    if (isDelete) {
+      writer.getBuffer()[RowHeader.FLAGS_OFFSET] |= RowHeader.TOMBSTONE_FLAG;
+    }
+    return length;
   }
 
   /** Spares the common types, which already match their columns, a second coercion. */

@@ -1,5 +1,7 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.row.GroupingKeys;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
@@ -28,10 +30,12 @@ final class TiedRows {
 
   private final DuckDatabase database;
   private final long loadTimeMicros;
+  private final GroupingKeys groupingKeys;
   private final Map<Long, BitSet> positionsByPage = new HashMap<>();
   private long rowCount;
 
-  TiedRows(DuckDatabase database, long loadTimeMicros) {
+  TiedRows(DuckDatabase database, SourceDefinition source, long loadTimeMicros) {
+    groupingKeys = new GroupingKeys(source);
     this.loadTimeMicros = loadTimeMicros;
     this.database = database;
     database.executeStatement(
@@ -53,7 +57,9 @@ final class TiedRows {
         long createdMicros = RowHeader.getCreatedTimeMicros(bytes, row.getRowOffset());
         appender
             .beginRow()
-            .append(Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset()))
+            .append(
+                groupingKeys.appendKeys(
+                    Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset()), row))
             .append(eventMicros)
             .append(createdMicros == loadTimeMicros ? eventMicros : createdMicros)
             .append(position)

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.DefinitionLookup;
+import dev.genlock.core.definition.DefinitionParser;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.InitialLoad;
@@ -13,7 +15,10 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.core.row.EpochUnit;
+import dev.genlock.core.row.EventKey;
 import dev.genlock.ingest.format.AmbiguousRecordException;
+import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
 import java.util.List;
@@ -125,6 +130,46 @@ class RecordDecoderTest {
         .isInstanceOf(AmbiguousRecordException.class);
   }
 
+  @Test
+  void eventIsIdentifiedByItsValueAlone() {
+    SourceDefinition events =
+        DefinitionParser.parse(
+                "features.yaml",
+                """
+                entities: [{name: store, key: id, type: string}, {name: zone, key: zone, type: string}]
+                sources:
+                  - {name: stats, timestamp_field: time, event_id: n, max_lag: 1m, max_idle: 1m, columns: [{name: n, type: int64}],
+                     groupings: [{entities: [store], retention: 1d}, {entities: [zone], retention: 1d}]}
+                """)
+            .resolve(DefinitionLookup.EMPTY)
+            .sources()
+            .getFirst();
+    RecordDecoder decoder = createDecoder(events, EpochUnit.S, null);
+    byte[] key = EventKey.encode("a".getBytes(UTF_8), 1_800_000_000_000_000L, 7L);
+
+    assertThat(
+            decoder
+                .decodeRecord(
+                    createRecord(
+                        "7", Map.of("id", "a", "zone", "z", "n", 7, "time", 1_800_000_000)))
+                .key())
+        .isEqualTo(key);
+    assertThat(decoder.hasForeignRecordKeys()).isFalse();
+    assertThatThrownBy(
+            () ->
+                decoder.decodeRecord(
+                    createRecord(
+                        "7",
+                        Map.of(
+                            "id", "a", "zone", "z".repeat(1020), "n", 7, "time", 1_800_000_000))))
+        .isInstanceOf(GenlockException.class);
+    assertThatThrownBy(() -> decoder.decodeRecord(createRecord("a", null)))
+        .isInstanceOf(AmbiguousRecordException.class)
+        .hasMessageContaining("_delete");
+    assertThatThrownBy(() -> createDecoder(events, null, Envelope.DEBEZIUM))
+        .hasMessageContaining("does not apply to the event source");
+  }
+
   private RecordDecoder createDecoder() {
     SourceDefinition definition =
         new SourceDefinition(
@@ -137,6 +182,11 @@ class RecordDecoderTest {
             null,
             null,
             null);
+    return createDecoder(definition, null, null);
+  }
+
+  private RecordDecoder createDecoder(
+      SourceDefinition definition, @Nullable EpochUnit epochUnit, @Nullable Envelope envelope) {
     IngestSettings settings =
         new IngestSettings(
             new GenerationName("stats", 1),
@@ -144,7 +194,7 @@ class RecordDecoderTest {
             "kafka",
             "stats",
             null,
-            null,
+            epochUnit,
             100,
             Map.of("bootstrap.servers", "unused"),
             RecordFormat.JSON,
@@ -153,7 +203,7 @@ class RecordDecoderTest {
             keyFormat,
             missingRevisionPolicy,
             null,
-            null,
+            envelope,
             StopOverrides.NONE);
     return new RecordDecoder(
         new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()), settings, null);

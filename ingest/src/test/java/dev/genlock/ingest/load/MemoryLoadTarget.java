@@ -41,6 +41,8 @@ final class MemoryLoadTarget implements LoadTarget {
   /** The calls of {@link StagedVersion}, in order. */
   final List<String> stagedCalls = new ArrayList<>();
 
+  final List<byte[]> blocks = new ArrayList<>();
+
   int remainingWriteCount = Integer.MAX_VALUE;
   Runnable onCapacityCheck = () -> {};
   long estimatedKeyCount;
@@ -51,7 +53,7 @@ final class MemoryLoadTarget implements LoadTarget {
 
   /** Each column is written {@code name:type}. */
   MemoryLoadTarget(ValueType keyType, String... columns) {
-    definition =
+    this(
         new SourceDefinition(
             "stats",
             List.of(new EntityDefinition("store", "id", keyType)),
@@ -64,7 +66,11 @@ final class MemoryLoadTarget implements LoadTarget {
             InitialLoad.REQUIRED,
             null,
             null,
-            null);
+            null));
+  }
+
+  MemoryLoadTarget(SourceDefinition definition) {
+    this.definition = definition;
   }
 
   /** Returns the sorted rows as text: key, event time and columns. Tombstones are left out. */
@@ -112,6 +118,7 @@ final class MemoryLoadTarget implements LoadTarget {
     if (remainingWriteCount-- <= 0) {
       return CompletableFuture.failedFuture(new GenlockException(ErrorCode.UNAVAILABLE, "timeout"));
     }
+    blocks.add(block);
     int rowCount = 0;
     int supersededRowCount = 0;
     int tiedRowCount = 0;

@@ -1,6 +1,5 @@
 package dev.genlock.training.join;
 
-import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.core.error.GenlockException.limitExceeded;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -118,7 +117,7 @@ final class EventIndex {
    */
   static SourceFields createFileFields(
       SourceDefinition grouping, @Nullable String createdTimeColumn, BitSet usedColumns) {
-    Set<String> names = new HashSet<>(Set.of(grouping.requireEvents().idField()));
+    Set<String> names = new HashSet<>();
     grouping.entities().forEach(entity -> names.add(entity.key()));
     usedColumns.stream().forEach(column -> names.add(grouping.columns().get(column).name()));
     SourceDefinition first = grouping.getGrouping(0);
@@ -163,7 +162,6 @@ final class EventIndex {
     private final KeyCodec keyCodec = KeyCodec.of(grouping.entities());
     private final RowWriter writer = new RowWriter(RowLayout.of(grouping));
     private final int[] fileIndexes;
-    private final int idIndex;
     private final @Nullable Object[] values;
     private long position;
 
@@ -173,7 +171,6 @@ final class EventIndex {
       List<String> fileNames = fileFields.getFields().stream().map(Field::name).toList();
       fileIndexes =
           fields.getFields().stream().mapToInt(field -> fileNames.indexOf(field.name())).toArray();
-      idIndex = fileNames.indexOf(grouping.requireEvents().idField());
       values = new Object[fileIndexes.length];
     }
 
@@ -184,11 +181,7 @@ final class EventIndex {
       long eventMicros = fileFields.getEventTimeMicros(fileValues);
       long createdMicros = fileFields.getCreatedTimeMicros(fileValues, eventMicros);
       long visibleMicros = computeVisibleMicros(eventMicros, createdMicros);
-      Object id = fileValues[idIndex];
-      if (id == null) {
-        throw invalidArgument(
-            "column " + grouping.requireEvents().idField() + ": the event id is missing or null");
-      }
+      Object id = fileFields.getEventId(fileValues);
       if (!fileFields.isDelete(fileValues)) {
         observeEvent(eventMicros, visibleMicros);
       }

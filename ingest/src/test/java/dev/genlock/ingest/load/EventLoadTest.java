@@ -1,0 +1,105 @@
+package dev.genlock.ingest.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.definition.DefinitionLookup;
+import dev.genlock.core.definition.DefinitionParser;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.row.EventFanOut;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.ingest.file.FileOptions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EventLoadTest extends LoadFixture {
+  private static final SourceDefinition SOURCE =
+      DefinitionParser.parse(
+              "features.yaml",
+              """
+              entities: [{name: customer, key: id, type: int64}, {name: zone, key: zone, type: string}]
+              sources:
+                - name: stats
+                  timestamp_field: time
+                  event_id: order_id
+                  groupings: [{entities: [customer], retention: never}, {entities: [zone], retention: never}]
+                  max_lag: 1m
+                  max_idle: 10m
+                  columns: [{name: order_id, type: int64}]
+              """)
+          .resolve(DefinitionLookup.EMPTY)
+          .sources()
+          .getFirst();
+  private static final String HEADER = "id,zone,order_id,time,_created_time,_delete\n";
+
+  private final MemoryLoadTarget target = new MemoryLoadTarget(SOURCE);
+
+  @Test
+  void keepsEventsOfOneTimeAndTheRetractionOfAMovedEvent() {
+    loadFiles(
+        target,
+        writeText(
+            "orders.csv",
+            HEADER
+                + """
+                1,a,1,2020-01-01,,
+                1,a,2,2020-01-01,,
+                1,a,2,2020-01-01,,
+                1,,3,2020-01-01,,
+                1,b,4,2020-01-01,2020-01-02,true
+                1,c,4,2020-01-01,2020-01-03,
+                """));
+
+    List<String> zoneRows = new ArrayList<>();
+    KeyCodec codec = KeyCodec.of(SOURCE.getGrouping(1).entities());
+    for (byte[] block : target.blocks) {
+      for (RowBlockReader row = new EventFanOut(SOURCE).splitRows(block).get(1).createReader();
+          row.next(); ) {
+        boolean isRetraction = RowHeader.isTombstone(row.getBuffer(), row.getRowOffset());
+        zoneRows.add(
+            (isRetraction ? "-" : "+")
+                + codec.decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength()).getFirst());
+      }
+    }
+    assertThat(target.getKeyCount()).isEqualTo(4);
+    assertThat(zoneRows).containsExactly("+a", "+a", "-b", "+c");
+  }
+
+  @Test
+  void refusesABadIdOrKeyBeforeAnyWrite() {
+    assertRefused(
+        target, writeText("a.csv", HEADER + "1,a,1,2020-01-01,,\n1,a,,2020-01-01,,\n"), "order_id");
+    assertRefused(
+        target,
+        writeText("b.csv", HEADER + "1," + "a".repeat(1020) + ",1,2020-01-01,,\n"),
+        "limit");
+  }
+
+  @Test
+  void statesFromWhenItIsComplete() {
+    String file = writeText("a.csv", HEADER + "1,a,1,2020-01-01,,\n1,a,2,2020-01-05,,\n");
+    Instant since = Instant.parse("2019-12-01T00:00:00Z");
+
+    assertThatThrownBy(
+            () ->
+                loadFiles(
+                    target,
+                    createRequest(file, LoadMode.MERGE, Instant.parse("2020-02-01T00:00:00Z"))))
+        .hasMessageContaining("--complete-since is 2020-02-01T00:00:00Z, which is after");
+    assertThat(target.getKeyCount()).isZero();
+
+    loadFiles(target, createRequest(file, LoadMode.MERGE, since));
+    assertThat(target.seals.getLast().completeSince()).isEqualTo(since);
+    loadFiles(target, createRequest(file, LoadMode.REPLACE, null));
+    assertThat(target.replaces.getLast().completeSince()).isEqualTo("2020-01-01T00:00:00Z");
+  }
+
+  private static LoadRequest createRequest(String file, LoadMode mode, Instant completeSince) {
+    return new LoadRequest(
+        List.of(file), mode, null, null, null, null, FileOptions.DEFAULT, completeSince);
+  }
+}
