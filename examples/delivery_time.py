@@ -1,5 +1,6 @@
 """Trains a delivery-time model, serves it, changes a unit, retrains, canaries, and rolls back.
 
+It then changes the window of an aggregate, and rolls that back too.
 It needs scikit-learn, the genlock package, the genlock command (on PATH, or GENLOCK_COMMAND) and a
 running cluster (the local default, or GENLOCK_URL). The data is synthetic.
 """
@@ -41,6 +42,25 @@ views:
     features:
       - {name: prep_time, type: float64, unit: s, expression: "prep_seconds"}
       - {name: open_orders, type: int32}
+"""
+ORDER_DEFINITIONS = """
+sources:
+  - name: kitchen_orders
+    timestamp_field: event_time
+    event_id: order_id
+    groupings:
+      - {entities: [restaurant], retention: 1d}
+    max_lag: never
+    max_idle: 10m
+    columns:
+      - {name: order_id, type: int64}
+views:
+  - name: kitchen_load
+    source: kitchen_orders
+    group_by: [restaurant]
+    max_staleness: 2m
+    features:
+      - {name: order_count, type: int64, function: count, window: 15m}
 """
 
 
@@ -155,6 +175,38 @@ def run_example(client, directory):
     print("The old model's predictions never changed.")
 
 
+def serve_window(client, window, directory):
+    """Promotes the count of orders in `window`, and returns a reader of that generation."""
+    (directory / "orders.yaml").write_text(ORDER_DEFINITIONS.replace("15m", window))
+    applied = run_genlock("apply", directory / "orders.yaml", "--wait")
+    # No order precedes the example. Without this, a window is INCOMPLETE until it has filled.
+    client.declare_source_complete("kitchen_orders@1", since="beginning", until=None, reason="new")
+    manifest = client.create_manifest([f"kitchen_load@{applied['views'][0]['generation']}:*"])
+    client.promote_manifest("dispatch", manifest)
+    return client.open_reader("dispatch", manifest)
+
+
+def change_window(client, directory):
+    now = pd.Timestamp.now("UTC")
+    keys = {"restaurant_id": [now.value]}  # Each run has a restaurant of its own.
+    times = now - pd.to_timedelta([1, 2, 3, 20, 21], unit="min")
+    orders = pd.DataFrame({"restaurant_id": now.value, "order_id": range(5), "event_time": times})
+
+    def count_orders(reader):
+        return reader.get_vectors(keys).to_pandas().iloc[0, 0]
+
+    print("6. Count the orders of the last 15 minutes, and then of the last 30.")
+    old_reader = serve_window(client, "15m", directory)
+    client.write_rows("kitchen_orders@1", orders)
+    new_reader = serve_window(client, "30m", directory)
+    print(f"  The old model reads {count_orders(old_reader)}, the new {count_orders(new_reader)}.")
+    assert (count_orders(old_reader), count_orders(new_reader)) == (3, 5)
+
+    print("7. Roll the window back.")
+    run_genlock("rollback", "dispatch")
+    assert count_orders(old_reader) == 3
+
+
 def wait_until_revoked(server, requests):
     """A revocation takes effect within 5 s."""
     deadline = time.monotonic() + 5
@@ -173,3 +225,4 @@ def wait_until_revoked(server, requests):
 if __name__ == "__main__":
     with genlock.connect() as client, tempfile.TemporaryDirectory() as directory:
         run_example(client, Path(directory))
+        change_window(client, Path(directory))

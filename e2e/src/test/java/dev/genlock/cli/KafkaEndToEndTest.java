@@ -1,5 +1,7 @@
 package dev.genlock.cli;
 
+import java.time.Duration;
+import dev.genlock.client.FeatureReader;
 import static dev.genlock.cli.TestCluster.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +44,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the rows, positions and gaps that ingestion from a real broker produces. */
 class KafkaEndToEndTest extends KafkaFixture {
+  @Test
+  void eventsAreAggregatedUntilTheNodeStops() throws Exception {
+    String definitions =
+        """
+        entities: [{name: zone, key: zone_id, type: int64}]
+        sources:
+          - {name: %1$s_stats, timestamp_field: event_time, event_id: id, max_lag: 2s, max_idle: 1h, columns: [{name: id, type: int64}],
+             groupings: [{entities: [restaurant], retention: 2h}, {entities: [zone], retention: 2h}]}
+        views:
+          - {name: %1$s, source: %1$s_stats, group_by: [zone], max_staleness: 3s,
+             features: [{name: orders, type: int64, function: count, window: 1h}]}
+        """;
+    cluster.runForJson("apply", Files.writeString(directory.resolve("events.yaml"), definitions.formatted(topic)), "--wait");
+    createTopic(2, Map.of());
+    for (String fields : List.of("1", "2", "2", "3", "3, \"_delete\": true")) {
+      String value = "{\"restaurant_id\": 7, \"zone_id\": 1, \"event_time\": \"%s\", \"id\": %s}";
+      producer.send(new ProducerRecord<>(topic, fields.substring(0, 1), value.formatted(now, fields))).get();
+    }
+    completeSince = now.minus(Duration.ofDays(1));
+    KafkaIngester ingester = KafkaIngester.start(client, createSettings(2, "kafka", null), meters);
+    ingesters.add(ingester);
+
+    try (FeatureReader zones = client.openViewReader(topic, 2)) {
+      waitUntil(() -> assertThat(zones.getVector(Map.of("zone_id", 1)).getValue(0)).isEqualTo(2L));
+      ingester.close();
+      waitUntil(() -> assertThat(zones.getVector(Map.of("zone_id", 1)).getStatus(0)).isEqualTo(FeatureStatus.STALE));
+    }
+  }
+
   @Test
   void idleTopicStaysContinuousButAnUnreachableBrokerMakesTheSourceLag() throws Exception {
     createTopic(2, Map.of());

@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Roster;
 import dev.genlock.harness.history.DataCall;
+import dev.genlock.harness.history.EventCall;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.simulator.machine.Scheduler;
 import dev.genlock.simulator.machine.SimulatedHost;
@@ -87,7 +88,13 @@ final class LastingCut {
 
   private static boolean isChecked(Operation.Call call) {
     return switch (call) {
-      case Operation.Read _, DataCall.Lookup _, Operation.Write _, DataCall.Push _ -> true;
+      case Operation.Read _,
+          DataCall.Lookup _,
+          Operation.Write _,
+          DataCall.Push _,
+          EventCall.PushEvents _,
+          EventCall.ReadAggregates _ ->
+          true;
       default -> false;
     };
   }

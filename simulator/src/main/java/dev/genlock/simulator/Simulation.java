@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.harness.history.DataCall;
+import dev.genlock.harness.history.EventCall;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
 import dev.genlock.harness.history.Operation;
@@ -52,6 +53,7 @@ public final class Simulation {
   private static final long MEMORY_LIMIT_BYTES = 32 << 20;
 
   private final Scheduler scheduler;
+  private final boolean hasEventSource;
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
   private BiPredicate<Double, Long> hasFilledMemory = (_, _) -> false;
@@ -59,6 +61,7 @@ public final class Simulation {
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
+    hasEventSource = seed % 3 == 0;
   }
 
   /**
@@ -137,6 +140,15 @@ public final class Simulation {
                 schema.getDataDeployment(),
                 read -> new DataCall.Lookup(read.rows()),
                 this::recordOperation));
+      }
+      if (hasEventSource) {
+        // Loads and erasures conceal lost events, so some seeds have few of them.
+        Duration changeInterval = Duration.ofSeconds(2L << (2 * optionalActors.nextInt(3)));
+        setup =
+            CompletableFuture.allOf(
+                setup,
+                scenario.startEventActors(
+                    name -> cluster.startCaller(name, this::recordOperation), changeInterval));
       }
       FaultInjector injector = new FaultInjector(cluster, operator, setup);
       hasFilledMemory = cluster::hasFilledMemory;
@@ -253,6 +265,13 @@ public final class Simulation {
     scheduler.incrementCounter("call." + kind + "." + Objects.toString(operation.error(), "OK"));
     if (operation.call() instanceof Read read) {
       read.rows().forEach(row -> scheduler.incrementCounter("row." + row.status()));
+    }
+    if (operation.call() instanceof EventCall.ReadAggregates read) {
+      read.rows()
+          .forEach(
+              row ->
+                  scheduler.incrementCounter(
+                      "aggregates." + row.status() + (row.tags().size() > 64 ? ".large" : "")));
     }
     if (lastingCut != null) {
       lastingCut.checkOperation(operation);

@@ -75,6 +75,11 @@ class SimulationTest {
             "call.PrepareCorrection.OK",
             "call.Correction.OK",
             "call.Erase.OK",
+            "call.SwitchEvents.OK",
+            "call.EraseCustomer.OK",
+            "aggregates.PRESENT.large",
+            "aggregates.INCOMPLETE",
+            "aggregates.STALE",
             "reshard.cancelled",
             "row.STALE");
   }

@@ -26,7 +26,8 @@ class DemoTest {
             "9.0 min from restaurant_prep@2",
             "Writes resumed",
             "is active again",
-            "refused with GENERATION_NOT_MAINTAINED");
+            "refused with GENERATION_NOT_MAINTAINED",
+ "order_count = 3 from restaurant_orders@1", "order_count = 5 from restaurant_orders@2", "order_count = 4 from restaurant_orders@1");
     assertThat(ProcessHandle.current().descendants().filter(ProcessHandle::isAlive))
         .isSubsetOf(earlierProcesses);
   }

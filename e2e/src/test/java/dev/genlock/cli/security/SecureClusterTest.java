@@ -117,6 +117,26 @@ class SecureClusterTest {
             Map.of("eta", manifest.id(), "fraud", manifest.id()), null));
   }
 
+  @Test
+  void writerOfAnEventSourceWritesAllItsGroupings() {
+    String definitions =
+        """
+        entities: [{name: shelf, key: shelf_id, type: int64}]
+        sources:
+          - {name: scans, timestamp_field: time, event_id: text, max_lag: never, max_idle: 1h, columns: [{name: text, type: string}],
+             groupings: [{entities: [item], retention: 1d}, {entities: [shelf], retention: 1d}]}
+        """;
+    admin.callAdmin(new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("events", definitions))));
+    List<Map<String, Object>> rows = List.of(Map.of("id", 7, "shelf_id", 1, "time", Instant.now(), "text", "a"));
+
+    try (GenlockClient writer = connectClient(issueCredentials("writer:scans@1"));
+        GenlockClient other = connectClient(issueCredentials("writer:own"))) {
+      assertThat(writer.openWriter("scans", 1, null).write(rows).rowCount()).isOne();
+      assertFails(ErrorCode.PERMISSION_DENIED, () -> writer.openWriter("scans.shelf", 1, null));
+      assertFails(ErrorCode.PERMISSION_DENIED, () -> other.openWriter("scans", 1, null));
+    }
+  }
+
   @AfterEach
   void assertClusterServes() throws IOException {
     for (LocalNode node : cluster.getNodes()) {

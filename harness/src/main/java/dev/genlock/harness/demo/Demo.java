@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 /** The script of the demo. Each step acts on a real local cluster and prints what it observed. */
 public final class Demo {
   private static final String DEPLOYMENT = "eta";
-  private static final int STEP_COUNT = 7;
+  private static final int STEP_COUNT = 8;
   private static final int LOAD_BATCH_SIZE = 10_000;
   private static final int WRITES_PER_SECOND = 20;
   private static final int ROWS_PER_WRITE = 10;
@@ -146,6 +146,9 @@ public final class Demo {
 
     reads.add(newModel.stop());
     stream.stop();
+
+    printHeading("Count recent orders, change the window from 15 to 30 minutes, and roll back");
+    new WindowDemo(client, line -> print("%s", line)).run();
     output.accept("");
     return new Result(
         reads.getSuccessCount() + reads.getFailureCount(),

@@ -28,6 +28,7 @@ public final class HistoryChecker {
     new StalenessChecker(history, oracle, report).check();
     new RequestChecker(history, report).check();
     new DataChecker(history, oracle, report).check();
+    new EventChecker(history, report).check();
     RouteTimeline timeline = new RouteTimeline(history);
     new EligibilityChecker(history, timeline, oracle, report).check();
     new RouteChecker(history, timeline, report).check();

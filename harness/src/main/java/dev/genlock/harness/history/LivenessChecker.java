@@ -101,6 +101,8 @@ final class LivenessChecker {
       case DataCall.PrepareCorrection _ -> "preparation of a correction";
       case DataCall.Correction correction when !correction.isRepeat() -> "correction";
       case DataCall.Push _ -> "push";
+      case EventCall.PushEvents _ -> "push of events";
+      case EventCall.ReadAggregates _ -> "read of aggregates";
       default -> null;
     };
   }

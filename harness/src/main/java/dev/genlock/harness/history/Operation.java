@@ -21,7 +21,15 @@ public record Operation(
   /** What was asked and, on success, what was returned. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Call
-      permits Read, Write, Admin, SessionCall, Load, QuietPeriod, DataCall, Evaluations {}
+      permits Read,
+          Write,
+          Admin,
+          SessionCall,
+          Load,
+          QuietPeriod,
+          DataCall,
+          EventCall,
+          Evaluations {}
 
   /**
    * A read of vectors, or a failed attempt to open a manifest.

@@ -4,6 +4,7 @@ import dev.genlock.harness.history.Operation.QuietPeriod;
 import dev.genlock.launcher.cluster.HttpCaller;
 import dev.genlock.protocol.serving.RouteKey;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -87,6 +88,20 @@ public final class Scenario {
             schema,
             dataSettings,
             caller -> new Writer(caller, schema, settings, _ -> {}));
+    startActor(actors.getCaller(), actors);
+    return actors.getSetup();
+  }
+
+  /**
+   * Starts the writers and readers of an event source. A history may have one process that does.
+   * The result completes once its views are READY.
+   *
+   * @param changeInterval the mean pause between its replace loads or rollbacks, and between its
+   *     erasures
+   */
+  public CompletableFuture<Void> startEventActors(
+      Function<String, Caller> createCaller, Duration changeInterval) {
+    EventActors actors = new EventActors(createCaller, schema.getPrefix(), changeInterval);
     startActor(actors.getCaller(), actors);
     return actors.getSetup();
   }

@@ -227,6 +227,10 @@ public final class ScenarioSchema implements ValueOracle {
             createView("activity", "logins", "account", 2, SourceKind.EXTENDED));
   }
 
+  String getPrefix() {
+    return prefix;
+  }
+
   private View createView(
       String name, String source, String entity, int maxStalenessSeconds, SourceKind kind) {
     return new View(

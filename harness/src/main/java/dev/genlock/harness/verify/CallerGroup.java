@@ -83,13 +83,17 @@ public final class CallerGroup implements AutoCloseable {
 
   /**
    * Starts the history's one writer session, its loads, and the actors that replace, correct and
-   * erase rows, after the operator.
+   * erase rows or write events, after the operator.
    */
   public void startPipelines() {
     scenario.startPipelines(createCaller("pipelines", historyFile));
     awaitPhase(
         scenario.startDataActors(role -> createCaller(role, historyFile), dataSettings),
         "the setup of the data views");
+    awaitPhase(
+        scenario.startEventActors(
+            role -> createCaller(role, historyFile), dataSettings.erasureInterval()),
+        "the setup of the event source");
   }
 
   public void startGatewayReader(URI gatewayUrl) {

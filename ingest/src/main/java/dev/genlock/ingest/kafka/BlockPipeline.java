@@ -1,5 +1,6 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockWriter;
@@ -68,15 +69,18 @@ final class BlockPipeline {
 
   private final IngestSettings settings;
   private final int sourceId;
+  private final int blockBytes;
   private final RowSink sink;
   private final IngestMetrics metrics;
   private final RowBlockWriter rows = new RowBlockWriter();
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private Block block = new Block();
 
-  BlockPipeline(IngestSettings settings, int sourceId, RowSink sink, IngestMetrics metrics) {
+  BlockPipeline(IngestSettings settings, SourceGeneration source, RowSink sink, IngestMetrics metrics) {
     this.settings = settings;
-    this.sourceId = sourceId;
+    sourceId = source.id();
+    // The client buffers a copy of each block for each grouping.
+    blockBytes = BLOCK_BYTES / source.definition().countGroupings();
     this.sink = sink;
     this.metrics = metrics;
   }
@@ -108,7 +112,7 @@ final class BlockPipeline {
       block.keysOrderedByTimestamp.add(ByteBuffer.wrap(key));
     }
     rows.append(sourceId, key, 0, key.length, bytes, 0, bytes.length);
-    if (rows.size() >= BLOCK_BYTES) {
+    if (rows.size() >= blockBytes) {
       submitBlock();
     }
   }

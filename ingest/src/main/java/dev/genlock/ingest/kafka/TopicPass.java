@@ -61,7 +61,7 @@ final class TopicPass {
         new RecordPositioner(context.settings(), tieOrder, cursors.size());
     pipeline =
         new BlockPipeline(
-            context.settings(), context.source().id(), context.sink(), context.metrics());
+            context.settings(), context.source(), context.sink(), context.metrics());
     processor = new RecordProcessor(context, positioner, pipeline, interval);
   }
 

@@ -17,6 +17,7 @@ final class BlockUploader {
   private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
   private final Function<byte[], CompletableFuture<WriteResult>> writeBlock;
+  private final int copyCount;
   private final LoadProgress progress;
   private final Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
   private final AtomicLong savedRowCount = new AtomicLong();
@@ -24,8 +25,10 @@ final class BlockUploader {
   private final AtomicLong tiedRowCount = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
+  /** The client buffers {@code copyCount} copies of each block, one for each grouping. */
   BlockUploader(
-      Function<byte[], CompletableFuture<WriteResult>> writeBlock, LoadProgress progress) {
+      Function<byte[], CompletableFuture<WriteResult>> writeBlock, int copyCount, LoadProgress progress) {
+    this.copyCount = copyCount;
     this.writeBlock = writeBlock;
     this.progress = progress;
   }
@@ -33,7 +36,7 @@ final class BlockUploader {
   /** Waits for capacity and sends a copy of the block. Throws if an earlier write failed. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback records the outcome.
   void uploadBlock(RowBlockWriter block) {
-    int size = block.size();
+    int size = Math.min(block.size() * copyCount, MAX_BYTES_IN_FLIGHT);
     int rowCount = block.getRowCount();
     freeBytes.acquireUninterruptibly(size);
     try {
