@@ -63,7 +63,9 @@ def manifest(cluster, client):
     twice = {"name": "twice", "type": "float64", "expression": "2.0 * orders.sum_1h"}
     risk = {"name": "risk", "type": "int64", "expression": "orders.late_90d + 1"}
     context = {"name": "buyer_context", "inputs": {"orders": "buyer_purchases"}}
-    cluster.apply(**define_orders("purchases"), request_views=[context | {"features": [twice, risk]}])
+    cluster.apply(
+        **define_orders("purchases"), request_views=[context | {"features": [twice, risk]}]
+    )
     with pytest.raises(genlock.GenlockError, match="late_90d is INCOMPLETE"):
         client.promote_manifest("fraud", client.create_manifest(["buyer_purchases@1:*"]))
     client.declare_source_complete("purchases@1", since="beginning", until=None, reason="new")
@@ -101,7 +103,9 @@ def read_values(reader, keys):
 
 
 def write_parquet_load(cluster, client, source, table):
-    cluster.run("load", f"{source}@1", interfaces.save_parquet(table, cluster.directory / "a.parquet"))
+    cluster.run(
+        "load", f"{source}@1", interfaces.save_parquet(table, cluster.directory / "a.parquet")
+    )
 
 
 @pytest.mark.parametrize(
@@ -131,7 +135,9 @@ def test_replays_late_events_and_retractions(cluster, client, manifest, write_ta
     for rows, expected in steps:
         write_table(cluster, client, "purchases", pa.Table.from_pylist(rows))
         assert read_values(reader, {"buyer_id": buyer}) == [*expected, "INCOMPLETE"]
-    other_reader = client.open_reader("basket", genlock.Manifest.read(cluster.directory / "basket.json"))
+    other_reader = client.open_reader(
+        "basket", genlock.Manifest.read(cluster.directory / "basket.json")
+    )
     keys = {"buyer_id": buyer, "district_id": f"near {buyer}"}
     assert read_values(other_reader, keys) == [2, 0.6, "INCOMPLETE"]
 

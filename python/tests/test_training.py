@@ -124,7 +124,8 @@ def test_training_set_equals_what_serving_returned_bit_for_bit(client, manifest,
 
     online = pd.concat([batch.to_pandas() for batch in batches])
     statuses = [row for batch in batches for row in batch.statuses.tolist()]
-    assert {status for row in statuses for status in row} == set(genlock.FeatureStatus)
+    row_statuses = set(genlock.FeatureStatus) - {genlock.FeatureStatus.INCOMPLETE}
+    assert {status for row in statuses for status in row} == row_statuses
     assert offline.filter(like=":status").to_numpy().tolist() == statuses
     for name in manifest.feature_names:
         assert offline[name].dtype == online[name].dtype, name

@@ -45,4 +45,43 @@ MUTATIONS = [
         "aggregate",
         "OracleAgreementTest",
     ),
+    Mutation(
+        "watermark-idle-cap",
+        [("EventCoverage", "newestMicros + maxIdleMicros", "Long.MAX_VALUE")],
+        "registry",
+        "EventSourceTest",
+    ),
+    Mutation(
+        "watermark-gap",
+        [("EventCoverage", "return gaps.isEmpty()", "return true")],
+        "registry",
+        "EventSourceTest",
+    ),
+    Mutation(
+        "watermark-replaced-history",
+        [("EventCoverage", "progress.baseline().replaced()", "false")],
+    ),
+    Mutation(
+        "watermark-unfilled-window",
+        [("EventCoverage", "startMicros < Math.max(floorMicros, getOriginMicros())", "false")],
+        "registry",
+        "EventSourceTest",
+    ),
+    Mutation(
+        "event-retraction-of-other-key",
+        [("GroupingKeys", "firstKeyColumn == layout.getColumnCount()", "true")],
+        "ingest",
+        "EventLoadTest",
+    ),
+    Mutation(
+        "event-copy-of-retraction",
+        [
+            (
+                "EventFanOut",
+                "if (parts[index] == null) {",
+                "if (parts[index] == null || (groupingIndex > 0"
+                " && RowHeader.isTombstone(block, offset))) {",
+            )
+        ],
+    ),
 ]

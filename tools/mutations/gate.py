@@ -17,7 +17,7 @@ MUTATIONS = [
     ),
     Mutation(
         "gate-input-lag",
-        [("Continuity", "input -> isLate(getReachedMicros(input))", "input -> false")],
+        [("Continuity", "this::isLate", "input -> false")],
         "registry",
         "ContinuityOracleTest",
     ),

@@ -8,8 +8,8 @@ MUTATIONS = [
         [
             (
                 "RequestEvaluator",
-                "List.of(FeatureStatus.STALE, FeatureStatus.INCOMPLETE, FeatureStatus.TRANSFORM_ERROR)",
-                "List.of(FeatureStatus.INCOMPLETE, FeatureStatus.TRANSFORM_ERROR)",
+                "List.of(FeatureStatus.STALE, FeatureStatus.INCOMPLETE",
+                "List.of(FeatureStatus.INCOMPLETE",
             )
         ],
     ),

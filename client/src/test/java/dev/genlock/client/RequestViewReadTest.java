@@ -139,7 +139,7 @@ class RequestViewReadTest extends ClientFixture {
     long ageMillis = status == FeatureStatus.STALE ? 2 * MAX_STALENESS_MILLIS : 0;
     switch (status) {
       case PRESENT, STALE -> cluster.putRow(generation, key, ageMillis, row -> row.setDouble(0, 1));
-      case NULL, TRANSFORM_ERROR ->
+      case NULL, TRANSFORM_ERROR, INCOMPLETE ->
           cluster.putRow(generation, key, 0, row -> row.setMissing(0, status));
       case NOT_FOUND -> {}
     }

@@ -62,33 +62,58 @@ class AggregateEndToEndTest {
       loadOrders(cluster, "orders@1");
       assertThat(readValues(client, "zones", 1)).containsExactly(5000L, 10L);
 
-      applyDefinitions(cluster, DEFINITIONS.replace("int64}]\nviews", "int64}, {name: tip, type: float64}]\nviews"));
+      applyDefinitions(
+          cluster,
+          DEFINITIONS.replace("int64}]\nviews", "int64}, {name: tip, type: float64}]\nviews"));
       assertThat(readValues(client, "zones", 2)).containsOnly("STALE");
       loadOrders(cluster, "orders@2");
       Map<String, Object> retraction =
-          Map.of("customer_id", 1, "zone_id", 1, "order_id", 1, "event_time", startTime.plusMillis(1), "_delete", true);
+          Map.of(
+              "customer_id",
+              1,
+              "zone_id",
+              1,
+              "order_id",
+              1,
+              "event_time",
+              startTime.plusMillis(1),
+              "_delete",
+              true);
       client.openWriter("orders", 2, null).write(List.of(retraction));
       assertCounts(client, 499L, 4999L, 10L);
 
       cluster.runForJson("backup", "--output", backup);
       cluster.runForJson("erase", "customer=1", "--wait");
       assertCounts(client, 0L, 4999L, 9L);
-      cluster.runForJson("erasures", "export", "-o", erasures);
+      cluster.runForJson("erasures", "export", erasures);
     }
 
     try (TestCluster cluster = new TestCluster(options.withStoreNodeCount(3));
         GenlockClient client = cluster.connectClient()) {
       cluster.runForJson("restore", backup, "--erasures", erasures);
-      await().ignoreExceptions().untilAsserted(() -> assertThat(readValues(client, "zones", 2)).containsOnly("INCOMPLETE"));
+      await()
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> assertThat(readValues(client, "zones", 2)).containsOnly("INCOMPLETE"));
 
       client.requireEpoch(
-          cluster.runForJson("source", "declare-complete", "orders@1", "orders@2", "--until=now", "--reason=idle").path("epoch").asLong());
+          cluster
+              .runForJson(
+                  "source",
+                  "declare-complete",
+                  "orders@1",
+                  "orders@2",
+                  "--until=now",
+                  "--reason=idle")
+              .path("epoch")
+              .asLong());
       assertCounts(client, 0L, 4999L, 9L);
     }
   }
 
   private void applyDefinitions(TestCluster cluster, String text) throws IOException {
-    cluster.runForJson("apply", Files.writeString(directory.resolve("features.yaml"), text), "--wait");
+    cluster.runForJson(
+        "apply", Files.writeString(directory.resolve("features.yaml"), text), "--wait");
   }
 
   private void loadOrders(TestCluster cluster, String source) throws IOException {
@@ -96,22 +121,32 @@ class AggregateEndToEndTest {
     for (int id = 0; id < ORDER_COUNT; id++) {
       text.append("%d,1,%d,%s,0\n".formatted(id % 10, id, startTime.plusMillis(id)));
     }
-    cluster.runForJson("load", source, Files.writeString(directory.resolve("orders.csv"), text), "--complete-since=beginning");
+    cluster.runForJson(
+        "load",
+        source,
+        Files.writeString(directory.resolve("orders.csv"), text),
+        "--complete-since=beginning");
   }
 
   /** Asserts the values of customer 1 and zone 1 in both generations. */
-  private static void assertCounts(GenlockClient client, long customerOrderCount, long zoneOrderCount, long customerCount) {
+  private static void assertCounts(
+      GenlockClient client, long customerOrderCount, long zoneOrderCount, long customerCount) {
     for (int generation = 1; generation <= 2; generation++) {
       assertThat(readValues(client, "customers", generation)).containsExactly(customerOrderCount);
-      assertThat(readValues(client, "zones", generation)).containsExactly(zoneOrderCount, customerCount);
+      assertThat(readValues(client, "zones", generation))
+          .containsExactly(zoneOrderCount, customerCount);
     }
   }
 
   private static List<Object> readValues(GenlockClient client, String view, int generation) {
     try (FeatureReader reader = client.openViewReader(view, generation)) {
-      FeatureVector vector = reader.getVector(Map.of(view.equals("zones") ? "zone_id" : "customer_id", 1));
+      FeatureVector vector =
+          reader.getVector(Map.of(view.equals("zones") ? "zone_id" : "customer_id", 1));
       return IntStream.range(0, vector.getFeatureCount())
-          .mapToObj(index -> Objects.<Object>requireNonNullElse(vector.getValue(index), vector.getStatus(index).name()))
+          .mapToObj(
+              index ->
+                  Objects.<Object>requireNonNullElse(
+                      vector.getValue(index), vector.getStatus(index).name()))
           .toList();
     }
   }

@@ -258,7 +258,8 @@ class GenlockTest {
         null,
         createOwnerChange(previousOwner, "search"),
         List.of(),
-        0);
+        0,
+        null);
   }
 
   private static List<DefinitionChange> createOwnerChange(

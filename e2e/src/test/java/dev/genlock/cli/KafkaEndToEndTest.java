@@ -1,13 +1,12 @@
 package dev.genlock.cli;
 
-import java.time.Duration;
-import dev.genlock.client.FeatureReader;
 import static dev.genlock.cli.TestCluster.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.CodedOutputStream;
 import com.sun.net.httpserver.HttpServer;
+import dev.genlock.client.FeatureReader;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.error.RefusalReason;
@@ -26,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +55,16 @@ class KafkaEndToEndTest extends KafkaFixture {
         views:
           - {name: %1$s, source: %1$s_stats, group_by: [zone], max_staleness: 3s,
              features: [{name: orders, type: int64, function: count, window: 1h}]}
-        """;
-    cluster.runForJson("apply", Files.writeString(directory.resolve("events.yaml"), definitions.formatted(topic)), "--wait");
+        """
+            .formatted(topic);
+    cluster.runForJson(
+        "apply", Files.writeString(directory.resolve("events.yaml"), definitions), "--wait");
     createTopic(2, Map.of());
     for (String fields : List.of("1", "2", "2", "3", "3, \"_delete\": true")) {
-      String value = "{\"restaurant_id\": 7, \"zone_id\": 1, \"event_time\": \"%s\", \"id\": %s}";
-      producer.send(new ProducerRecord<>(topic, fields.substring(0, 1), value.formatted(now, fields))).get();
+      String value =
+          "{\"restaurant_id\": 7, \"zone_id\": 1, \"event_time\": \"%s\", \"id\": %s}"
+              .formatted(now, fields);
+      producer.send(new ProducerRecord<>(topic, fields.substring(0, 1), value)).get();
     }
     completeSince = now.minus(Duration.ofDays(1));
     KafkaIngester ingester = KafkaIngester.start(client, createSettings(2, "kafka", null), meters);
@@ -69,7 +73,10 @@ class KafkaEndToEndTest extends KafkaFixture {
     try (FeatureReader zones = client.openViewReader(topic, 2)) {
       waitUntil(() -> assertThat(zones.getVector(Map.of("zone_id", 1)).getValue(0)).isEqualTo(2L));
       ingester.close();
-      waitUntil(() -> assertThat(zones.getVector(Map.of("zone_id", 1)).getStatus(0)).isEqualTo(FeatureStatus.STALE));
+      waitUntil(
+          () ->
+              assertThat(zones.getVector(Map.of("zone_id", 1)).getStatus(0))
+                  .isEqualTo(FeatureStatus.STALE));
     }
   }
 

@@ -394,7 +394,7 @@ class GatewayServerTest {
     assertEquals(
         parseLiteral(
             "[{'view':'missing@1','value_count':8,'rates':{'PRESENT':0.25,'NULL':0.125,"
-                + "'NOT_FOUND':0.25,'STALE':0.125,'TRANSFORM_ERROR':0.25}}]"),
+                + "'NOT_FOUND':0.25,'STALE':0.125,'TRANSFORM_ERROR':0.25,'INCOMPLETE':0.0}}]"),
         reads.path("views"));
 
     String body =

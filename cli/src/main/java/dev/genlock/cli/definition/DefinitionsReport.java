@@ -6,6 +6,7 @@ import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Formats what definition files resolve to. */
 final class DefinitionsReport {
@@ -41,6 +42,7 @@ final class DefinitionsReport {
       if (view.created()) {
         newCount++;
         appendNames(text, "deployments on other generations", view.affectedDeployments());
+        appendCost(text, view.aggregateCost());
       }
       if (view.neededLoad() != null) {
         text.append("    needs: genlock load ").append(view.neededLoad()).append(" FILE...\n");
@@ -108,6 +110,16 @@ final class DefinitionsReport {
                   change.field(),
                   Objects.toString(change.before(), "(absent)"),
                   Objects.toString(change.after(), "(absent)")));
+    }
+  }
+
+  private static void appendCost(
+      StringBuilder text, DefinitionsReply.@Nullable AggregateCost cost) {
+    if (cost != null) {
+      text.append(
+          "    each replica: up to %d bytes per event; for a key with many events, %s of heap and %s microseconds of CPU per event\n"
+              .formatted(
+                  cost.eventBytes(), ByteSizes.format(cost.summaryBytes()), cost.microsPerEvent()));
     }
   }
 

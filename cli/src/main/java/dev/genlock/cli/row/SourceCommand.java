@@ -120,7 +120,7 @@ public final class SourceCommand {
       description =
           "State that no update is missing up to a time, so that the gate accepts earlier gaps.")
   static final class DeclareComplete extends ChangeCommand {
-    private record Body(
+    private record DeclarationBody(
         List<String> sources, String until, String reason, @Nullable String since) {}
 
     @Parameters(paramLabel = "SOURCE@N", arity = "1..*", description = "The source generations.")
@@ -150,7 +150,7 @@ public final class SourceCommand {
     protected void execute() {
       runChange(
           "/v1/sources/declare-complete",
-          new Body(sources, until, reason, since),
+          new DeclarationBody(sources, until, reason, since),
           "declare %s complete until %s".formatted(String.join(", ", sources), until));
     }
   }

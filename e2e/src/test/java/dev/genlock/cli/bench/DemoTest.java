@@ -27,7 +27,9 @@ class DemoTest {
             "Writes resumed",
             "is active again",
             "refused with GENERATION_NOT_MAINTAINED",
- "order_count = 3 from restaurant_orders@1", "order_count = 5 from restaurant_orders@2", "order_count = 4 from restaurant_orders@1");
+            "order_count = 3 from restaurant_orders@1",
+            "order_count = 5 from restaurant_orders@2",
+            "order_count = 4 from restaurant_orders@1");
     assertThat(ProcessHandle.current().descendants().filter(ProcessHandle::isAlive))
         .isSubsetOf(earlierProcesses);
   }

@@ -126,8 +126,10 @@ class SecureClusterTest {
           - {name: scans, timestamp_field: time, event_id: text, max_lag: never, max_idle: 1h, columns: [{name: text, type: string}],
              groupings: [{entities: [item], retention: 1d}, {entities: [shelf], retention: 1d}]}
         """;
-    admin.callAdmin(new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("events", definitions))));
-    List<Map<String, Object>> rows = List.of(Map.of("id", 7, "shelf_id", 1, "time", Instant.now(), "text", "a"));
+    admin.callAdmin(
+        new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("events", definitions))));
+    List<Map<String, Object>> rows =
+        List.of(Map.of("id", 7, "shelf_id", 1, "time", Instant.now(), "text", "a"));
 
     try (GenlockClient writer = connectClient(issueCredentials("writer:scans@1"));
         GenlockClient other = connectClient(issueCredentials("writer:own"))) {

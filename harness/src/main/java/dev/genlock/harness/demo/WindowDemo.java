@@ -36,8 +36,12 @@ final class WindowDemo {
     applyWindow("15m", 1);
     SourceWriter writer = client.openWriter("orders", 1, null);
     ORDER_AGES_IN_MINUTES.forEach(minutes -> writeOrder(writer, minutes));
-    admin.call(new AdminRequest.DeclareComplete(List.of("orders@1"), null, "the demo has no other orders", Watermark.BEGINNING));
-    output.accept("Restaurant %d had orders %s minutes ago.".formatted(RestaurantData.EXAMPLE_ID, ORDER_AGES_IN_MINUTES));
+    admin.call(
+        new AdminRequest.DeclareComplete(
+            List.of("orders@1"), null, "the demo has no other orders", Watermark.BEGINNING));
+    output.accept(
+        "Restaurant %d had orders %s minutes ago."
+            .formatted(RestaurantData.EXAMPLE_ID, ORDER_AGES_IN_MINUTES));
     try (FeatureReader oldModel = promoteGeneration(1)) {
       showCount("old model", oldModel, 3);
       applyWindow("30m", 2);
@@ -74,21 +78,38 @@ final class WindowDemo {
   }
 
   private void writeOrder(SourceWriter writer, int ageInMinutes) {
-    Instant time = Timestamps.toInstant(client.getClusterTimeMicros()).minus(Duration.ofMinutes(ageInMinutes));
-    writer.write(List.of(Map.of(RestaurantData.KEY_FIELD, RestaurantData.EXAMPLE_ID, "order_id", ageInMinutes, "event_time", time)));
+    Instant time =
+        Timestamps.toInstant(client.getClusterTimeMicros()).minus(Duration.ofMinutes(ageInMinutes));
+    writer.write(
+        List.of(
+            Map.of(
+                RestaurantData.KEY_FIELD,
+                RestaurantData.EXAMPLE_ID,
+                "order_id",
+                ageInMinutes,
+                "event_time",
+                time)));
   }
 
   private FeatureReader promoteGeneration(int generation) {
-    Manifest manifest = admin.call(new AdminRequest.CreateManifest(List.of("restaurant_orders@" + generation + ":*"), false));
+    Manifest manifest =
+        admin.call(
+            new AdminRequest.CreateManifest(
+                List.of("restaurant_orders@" + generation + ":*"), false));
     admin.call(new AdminRequest.PromoteDeployments(Map.of(DEPLOYMENT, manifest.id()), null));
     return client.openReader(DEPLOYMENT, manifest);
   }
 
   private void showCount(String model, FeatureReader reader, long expectedCount) {
-    FeatureVector vector = reader.getVector(Map.of(RestaurantData.KEY_FIELD, RestaurantData.EXAMPLE_ID));
+    FeatureVector vector =
+        reader.getVector(Map.of(RestaurantData.KEY_FIELD, RestaurantData.EXAMPLE_ID));
     if (!vector.isPresent(0) || vector.getLong(0) != expectedCount) {
-      throw new GenlockException(ErrorCode.INTERNAL, "the %s read %s; expected %d".formatted(model, vector, expectedCount));
+      throw new GenlockException(
+          ErrorCode.INTERNAL,
+          "the %s read %s; expected %d".formatted(model, vector, expectedCount));
     }
-    output.accept("  %s: order_count = %d from restaurant_orders@%d".formatted(model, vector.getLong(0), vector.getGeneration(0)));
+    output.accept(
+        "  %s: order_count = %d from restaurant_orders@%d"
+            .formatted(model, vector.getLong(0), vector.getGeneration(0)));
   }
 }

@@ -1,8 +1,8 @@
 package dev.genlock.ingest.kafka;
 
-import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowPosition;
 import java.nio.ByteBuffer;
@@ -76,7 +76,8 @@ final class BlockPipeline {
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private Block block = new Block();
 
-  BlockPipeline(IngestSettings settings, SourceGeneration source, RowSink sink, IngestMetrics metrics) {
+  BlockPipeline(
+      IngestSettings settings, SourceGeneration source, RowSink sink, IngestMetrics metrics) {
     this.settings = settings;
     sourceId = source.id();
     // The client buffers a copy of each block for each grouping.

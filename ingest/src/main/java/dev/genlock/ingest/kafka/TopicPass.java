@@ -60,8 +60,7 @@ final class TopicPass {
     RecordPositioner positioner =
         new RecordPositioner(context.settings(), tieOrder, cursors.size());
     pipeline =
-        new BlockPipeline(
-            context.settings(), context.source(), context.sink(), context.metrics());
+        new BlockPipeline(context.settings(), context.source(), context.sink(), context.metrics());
     processor = new RecordProcessor(context, positioner, pipeline, interval);
   }
 

@@ -27,7 +27,9 @@ final class BlockUploader {
 
   /** The client buffers {@code copyCount} copies of each block, one for each grouping. */
   BlockUploader(
-      Function<byte[], CompletableFuture<WriteResult>> writeBlock, int copyCount, LoadProgress progress) {
+      Function<byte[], CompletableFuture<WriteResult>> writeBlock,
+      int copyCount,
+      LoadProgress progress) {
     this.copyCount = copyCount;
     this.writeBlock = writeBlock;
     this.progress = progress;

@@ -198,7 +198,8 @@ public final class FileLoader {
       Function<byte[], CompletableFuture<WriteResult>> writeBlock,
       String failureContext) {
     progress.onPhaseStarted(Phase.WRITE, validated.getRowCount() - input.getTiedRowCount());
-    BlockUploader uploader = new BlockUploader(writeBlock, source.definition().countGroupings(), progress);
+    BlockUploader uploader =
+        new BlockUploader(writeBlock, source.definition().countGroupings(), progress);
     try {
       input.readBlocks(uploader::uploadBlock);
       WriteResult saved = uploader.awaitSavedRows();

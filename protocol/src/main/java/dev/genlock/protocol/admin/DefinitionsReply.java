@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.core.image.GenerationState;
 import java.util.List;
@@ -52,6 +53,7 @@ public record DefinitionsReply(
    *     request view
    * @param neededLoad the source generation whose initial load is not sealed, or null
    * @param affectedDeployments the deployments that are served other generations of this view
+   * @param aggregateCost null unless it is an aggregate view
    */
   public record View(
       String name,
@@ -63,5 +65,15 @@ public record DefinitionsReply(
       @Nullable String neededLoad,
       List<DefinitionChange> changes,
       List<String> affectedDeployments,
-      long requiredBytes) {}
+      long requiredBytes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AggregateCost aggregateCost) {}
+
+  /**
+   * What an aggregate view costs each replica, by estimate.
+   *
+   * @param eventBytes one uncompressed event without its strings and lists
+   * @param summaryBytes the heap for a key that has an event in every step
+   * @param microsPerEvent the CPU time for each event of such a key
+   */
+  public record AggregateCost(long eventBytes, long summaryBytes, double microsPerEvent) {}
 }

@@ -11,6 +11,7 @@ import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.control.NodeMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,6 +80,18 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
+  void estimatesTheCostOfSharedAccumulatorsOnce() {
+    String feature = "{name: recent, type: int64, function: count, window: 30m}";
+
+    assertThat(
+            apply(DEFINITIONS.replace("window: 1h}", "window: 1h}, " + feature))
+                .views()
+                .getFirst()
+                .aggregateCost())
+        .isEqualTo(new DefinitionsReply.AggregateCost(38, 61 * 76, 0.25));
+  }
+
+  @Test
   void refusesAWindowBeyondTheRetention() {
     assertRefused(INVALID_ARGUMENT, createApply(DEFINITIONS.replace("window: 1h", "window: 8d")))
         .contains("feature orders", "beyond the retention 8d");
@@ -144,6 +157,14 @@ class EventSourceTest extends DataVersionFixture {
     checkpoint("fast", fastToken, start.minus(DAY), getNow());
     checkpoint("slow", slowToken, start.minus(HOUR), getNow());
     assertWatermark(start.plus(MINUTE.multipliedBy(10)));
+  }
+
+  @Test
+  void inputThatHasAllItsRecordsDoesNotDateTheHistory() {
+    Instant start = getNow();
+    checkpoint("kafka", openWriter("kafka"), Instant.EPOCH, start);
+
+    assertCompleteSince(start);
   }
 
   @Test

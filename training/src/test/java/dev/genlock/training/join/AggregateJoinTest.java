@@ -174,7 +174,7 @@ class AggregateJoinTest {
     List<String> expected = new ArrayList<>();
     for (int index = 0; index < 500; index++) {
       int customer = random.nextInt(10);
-      long second = 100_000 + random.nextInt(22_000);
+      long second = 100_000L + random.nextInt(22_000);
       labels.append("%d,a,%s\n".formatted(customer, Instant.ofEpochSecond(second)));
       Map<Integer, Version> winners = new HashMap<>();
       versions.stream()

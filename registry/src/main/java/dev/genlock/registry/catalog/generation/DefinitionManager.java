@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.aggregate.AggregateCost;
 import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.core.definition.DefinitionDiff;
 import dev.genlock.core.definition.EntityDefinition;
@@ -325,7 +326,14 @@ public final class DefinitionManager {
         editor.findNeededLoad(sourceId),
         changes,
         created ? List.copyOf(deploymentsByView.getOrDefault(name, Set.of())) : List.of(),
-        created ? memory.addBackfill(view) : 0);
+        created ? memory.addBackfill(view) : 0,
+        definition.isAggregate() ? estimateCost(definition) : null);
+  }
+
+  private static DefinitionsReply.AggregateCost estimateCost(ViewDefinition view) {
+    AggregateCost cost = AggregateCost.estimate(view);
+    return new DefinitionsReply.AggregateCost(
+        cost.eventBytes(), cost.summaryBytes(), cost.microsPerEvent());
   }
 
   private DefinitionsReply.View applyRequestView(RequestViewDefinition definition) {
@@ -370,7 +378,8 @@ public final class DefinitionManager {
         editor.findNeededLoadOfView(id),
         changes,
         created ? List.copyOf(deploymentsByView.getOrDefault(name, Set.of())) : List.of(),
-        0);
+        0,
+        null);
   }
 
   private List<DefinitionChange> compareViews(int previousId, ViewDefinition view, int sourceId) {

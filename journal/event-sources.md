@@ -1,0 +1,33 @@
+# Event sources in the catalog, and their watermarks
+
+## Problem
+
+An event is stored under several keys, and its aggregates must say when they cannot be trusted. Every existing mechanism (keyspaces, data versions, retention, backup, erasure, the gate) assumes one key for each source generation.
+
+## A grouping is a source generation
+
+| Option | Outcome |
+|---|---|
+| A third kind of view and of manifest binding, and a source with several tables | Not built. Each mechanism would need a second case. |
+| One source generation for each grouping, with consecutive ids | Chosen. An aggregate view is an ordinary view of one. Manifests, routes and stored formats did not change. |
+
+The registry expands a statement about the first grouping to all of them: checkpoints, loads, rollbacks, retirement. Only data changes needed more, because they now wait for several keyspaces.
+
+## One pair of times
+
+No window has an upper bound, so a window overlaps a gap exactly if it starts before the gap's end. A grouping therefore needs no list of gaps, only `completeSinceMicros` and `watermarkMicros`.
+The pair belongs to a data version and not to the generation: a shard switches by a log entry, possibly before its node's next lease, and would otherwise judge a shorter snapshot by the longer one's start.
+Leases carry the pairs, so they create no epoch. Loads and declarations do start one, so that the caller's next read has the new pair.
+
+## Choices that the design left open
+
+- **Pushes.** The gate credits a push with the `max_lag` before it, and calls a longer pause a gap. For events that would make 90 days `INCOMPLETE` after one quiet minute. The pause is now the longer of `max_lag` and `max_idle`, and the history starts at the first push itself.
+- **A topic read from offset 0** states that it is complete from the beginning. That is true of its records, but a topic created today would make a 90-day count `PRESENT`. Such an input closes gaps, and does not date the history.
+- **`declare-complete`** waives gaps only. If it also moved the start, accepting a gap would turn an uncovered window into a number. `--since` is the explicit statement.
+- **Coverage.** Every key of an aggregate has a value, so row counts say nothing. The gate instead refuses to replace a fresh generation by a stale one.
+- **Ties.** A loader that dropped the earlier of two versions by the first grouping's key would lose the retraction of an event that moved to another zone. The identity now includes the other keys.
+
+## The checker
+
+Checking a sum against concurrent writes is a subset problem. The scenario's views instead list the window's events with `last_n`. The oracle recomputes ten other features from that list, and each event is checked like a row.
+A third of the simulator's seeds run it. Backups are not simulated; `AggregateEndToEndTest` covers them.
