@@ -8,6 +8,7 @@ import dev.genlock.core.definition.ValueType;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,27 @@ public final class Accumulator {
           case DECAYED_SUM -> new DecayKernel(halfLifeMicros, scale);
           default -> null;
         };
+  }
+
+  /** Creates the accumulator of several others, which accepts every event. */
+  Accumulator(CompositeKernel kernel, Window window) {
+    this.kernel = kernel;
+    function = AggregateFunction.COUNT;
+    inputType = ValueType.INT64;
+    stepMicros = window.stepMicros;
+    limit = 1;
+    percentileMillionths = 0;
+    halfLifeMicros = 0;
+    scale = 1;
+    maxScaledMagnitude = Double.POSITIVE_INFINITY;
+  }
+
+  boolean hasKernel() {
+    return kernel != null;
+  }
+
+  WordKernel getKernel() {
+    return Objects.requireNonNull(kernel);
   }
 
   /** Returns the type of the values in an {@link AggregateResult}. */

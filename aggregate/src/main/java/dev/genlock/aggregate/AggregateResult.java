@@ -10,7 +10,9 @@ import java.util.Objects;
  */
 public final class AggregateResult {
   /** Temporary words of the read that fills this result, which must not write to a summary. */
-  final long[] stateWords = new long[WordKernel.MAX_WORD_COUNT];
+  final long[] stateWords = new long[CompositeKernel.MAX_WORD_COUNT];
+
+  final long[] laneWords = new long[WordKernel.MAX_WORD_COUNT];
 
   final long[] productWords = new long[WideMath.MAX_WORD_COUNT];
 

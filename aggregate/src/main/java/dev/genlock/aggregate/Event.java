@@ -7,6 +7,11 @@ package dev.genlock.aggregate;
  * <p>The input's setter must match the accumulator's input type. Nothing checks that.
  */
 public final class Event {
+  private static final Event[] NO_LANES = {};
+
+  /** The event of each lane, for a {@link CompositeKernel}. */
+  Event[] lanes = NO_LANES;
+
   long timeMicros;
   final Value id = new Value();
   final Value input = new Value();
@@ -71,11 +76,35 @@ public final class Event {
 
   /** Returns whether the two events, which have one identity, affect an aggregate equally. */
   boolean hasSameInput(Event other) {
+    for (int lane = 0; lane < lanes.length; lane++) {
+      if (!lanes[lane].hasSameInput(other.lanes[lane])) {
+        return false;
+      }
+    }
     if (isSkipped || other.isSkipped) {
       return isSkipped == other.isSkipped;
     }
     boolean isFailed = Double.isNaN(number);
     return isFailed == Double.isNaN(other.number) && (isFailed || input.equals(other.input));
+  }
+
+  Event setIdentity(EventRows.Row row) {
+    return setIdentity(row.getTimeMicros(), row.getBuffer(), row.getIdOffset(), row.getIdLength());
+  }
+
+  Event setLanes(Event[] newLanes) {
+    lanes = newLanes;
+    return this;
+  }
+
+  /** Makes this event equal to {@code source}, whose bytes and lanes it borrows. */
+  void borrowFrom(Event source) {
+    timeMicros = source.timeMicros;
+    id.borrowFrom(source.id);
+    input.borrowFrom(source.input);
+    isSkipped = source.isSkipped;
+    number = source.number;
+    lanes = source.lanes;
   }
 
   void copyIdentityFrom(Event source) {

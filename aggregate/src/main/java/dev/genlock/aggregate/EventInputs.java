@@ -82,13 +82,9 @@ public final class EventInputs {
     offset = inputOffset;
   }
 
-  /**
-   * Selects {@code event} and gives {@code target} its identity, or returns false if it lacks a
-   * derived column.
-   */
-  boolean trySelect(EventRows.Row event, Event target) {
+  /** Selects {@code event}, or returns false if it lacks a derived column. */
+  boolean trySelect(EventRows.Row event) {
     byte[] buffer = event.getBuffer();
-    target.setIdentity(event.getTimeMicros(), buffer, event.getIdOffset(), event.getIdLength());
     if (projector == null) {
       row = buffer;
       offset = event.getRowOffset();

@@ -186,12 +186,17 @@ public abstract class Summary {
   /** Fills {@code result} with {@code aggregate} at {@code readMicros}, from any thread. */
   public final ReadOutcome read(Aggregate aggregate, long readMicros, AggregateResult result) {
     accumulator.checkSame(aggregate.accumulator());
+    return read(aggregate.window(), readMicros, result);
+  }
+
+  /** {@code window} must have the accumulator's step. */
+  final ReadOutcome read(Window window, long readMicros, AggregateResult result) {
     long startVersion = (long) VERSION.getAcquire(this);
     if ((startVersion & 1) != 0) {
       return ReadOutcome.BUSY;
     }
     try {
-      ReadOutcome outcome = readUnvalidated(aggregate.window(), readMicros, result);
+      ReadOutcome outcome = readUnvalidated(window, readMicros, result);
       return hasVersion(startVersion) ? outcome : ReadOutcome.BUSY;
     } catch (RuntimeException e) {
       // A concurrent write can expose an index that belongs to another array.
@@ -222,6 +227,14 @@ public abstract class Summary {
         + array[secondRow + rowWordCount / 2]
         + array[end - rowWordCount]
         + array[end - 1];
+  }
+
+  /** Like {@link #prefetch}, for the writing thread and an event in the newest tile. */
+  final long prefetchNewestTile() {
+    int end = rowCount * rowWordCount;
+    return end == 0
+        ? 0
+        : words[end - rowWordCount] + words[end - rowWordCount / 2] + words[end - 1];
   }
 
   private ReadOutcome readUnvalidated(Window window, long readMicros, AggregateResult result) {

@@ -8,20 +8,20 @@ public final class SummaryWriter {
   private static final long DISCARD_INTERVAL_MICROS = 1_000_000;
 
   private final ViewAggregator view;
-  private final int[] features;
-  private final EventInputs oldInputs;
-  private final EventInputs newInputs;
-  private final Event oldEvent = new Event();
-  private final Event newEvent = new Event();
+  private final SummaryGroup[] groups;
+  private final GroupInputs oldInputs;
+  private final GroupInputs newInputs;
+  private final int accumulatorCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long loadSum;
 
   public SummaryWriter(ViewAggregator view) {
     this.view = view;
-    features = view.accumulatorFeatures;
-    oldInputs = EventInputs.createForStoredRows(view, view.selectAllFeatures());
-    newInputs = EventInputs.createForStoredRows(view, view.selectAllFeatures());
+    groups = view.groups;
+    oldInputs = new GroupInputs(view);
+    newInputs = new GroupInputs(view);
+    accumulatorCount = Arrays.stream(groups).mapToInt(group -> group.laneFeatures.length).sum();
   }
 
   /** Returns the summary of a key without events. */
@@ -30,14 +30,13 @@ public final class SummaryWriter {
   }
 
   public int getAccumulatorCount() {
-    return features.length;
+    return accumulatorCount;
   }
 
   /** Returns the time before which {@code summary} ignores events, after {@link #discardTiles}. */
   public long getStartMicros(ViewSummary summary) {
-    return Arrays.stream(features)
-        .mapToLong(
-            feature -> view.getAggregate(feature).window().getStartMicros(summary.minReadMicros))
+    return Arrays.stream(groups)
+        .mapToLong(group -> group.longestWindow.getStartMicros(summary.minReadMicros))
         .min()
         .orElseThrow();
   }
@@ -46,9 +45,9 @@ public final class SummaryWriter {
   public void discardTiles(ViewSummary summary, long minReadMicros) {
     if (minReadMicros - DISCARD_INTERVAL_MICROS > summary.minReadMicros) {
       summary.minReadMicros = minReadMicros;
-      for (int index = 0; index < features.length; index++) {
+      for (int index = 0; index < groups.length; index++) {
         summary.summaries[index].discardBefore(
-            view.getAggregate(features[index]).window().getStartMicros(minReadMicros));
+            groups[index].longestWindow.getStartMicros(minReadMicros));
       }
     }
   }
@@ -59,25 +58,21 @@ public final class SummaryWriter {
    */
   public boolean tryReplace(
       ViewSummary summary, EventRows.@Nullable Row oldRow, EventRows.@Nullable Row newRow) {
-    if ((oldRow != null && !oldInputs.trySelect(oldRow, oldEvent))
-        || (newRow != null && !newInputs.trySelect(newRow, newEvent))) {
+    loadSum = summary.prefetch(true);
+    if ((oldRow != null && !oldInputs.trySelect(oldRow))
+        || (newRow != null && !newInputs.trySelect(newRow))) {
       return false;
     }
-    loadSum = summary.prefetch();
-    for (int index = 0; index < features.length; index++) {
-      if (newRow != null) {
-        newInputs.fillInput(features[index], newEvent);
-      }
+    for (int index = 0; index < groups.length; index++) {
       if (oldRow != null) {
-        oldInputs.fillInput(features[index], oldEvent);
         // A retraction can cost a rescan.
-        if (newRow != null && oldEvent.hasSameInput(newEvent)) {
+        if (newRow != null && oldInputs.events[index].hasSameInput(newInputs.events[index])) {
           continue;
         }
-        summary.summaries[index].retract(oldEvent);
+        summary.summaries[index].retract(oldInputs.events[index]);
       }
       if (newRow != null) {
-        summary.summaries[index].insert(newEvent);
+        summary.summaries[index].insert(newInputs.events[index]);
       }
     }
     return true;
@@ -90,10 +85,9 @@ public final class SummaryWriter {
    */
   public boolean repair(ViewSummary summary, EventRows rows, int maxItemCount) {
     boolean isRepaired = true;
-    for (int index = 0; index < features.length; index++) {
+    for (int index = 0; index < groups.length; index++) {
       if (summary.summaries[index].needsRepair()) {
-        isRepaired &=
-            summary.summaries[index].repair(new Cursor(rows, features[index]), maxItemCount);
+        isRepaired &= summary.summaries[index].repair(new Cursor(rows, index), maxItemCount);
       }
     }
     return isRepaired;
@@ -101,11 +95,11 @@ public final class SummaryWriter {
 
   private final class Cursor implements EventCursor {
     private final EventRows rows;
-    private final int feature;
+    private final int groupIndex;
 
-    Cursor(EventRows rows, int feature) {
+    Cursor(EventRows rows, int groupIndex) {
       this.rows = rows;
-      this.feature = feature;
+      this.groupIndex = groupIndex;
     }
 
     @Override
@@ -126,11 +120,8 @@ public final class SummaryWriter {
         return false;
       }
       // Only an event before all windows can lack a column, because no other was accepted.
-      if (oldInputs.trySelect(rows.getRow(), event)) {
-        oldInputs.fillInput(feature, event);
-      } else {
-        event.setFailed();
-      }
+      oldInputs.select(rows.getRow());
+      event.borrowFrom(oldInputs.events[groupIndex]);
       return true;
     }
   }

@@ -51,6 +51,11 @@ class Value implements Comparable<Value> {
     this.length = length;
   }
 
+  final void borrowFrom(Value source) {
+    setBytes(source.bytes, source.offset, source.length);
+    code = source.code;
+  }
+
   final void copyFrom(Value source) {
     code = source.code;
     resize(source.length);

@@ -16,22 +16,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** The compiled features of one aggregate view. Immutable and thread-safe. */
 public final class ViewAggregator {
   final AggregateInputs inputs;
 
-  /** For each distinct accumulator, the feature with its longest window. */
-  final int[] accumulatorFeatures;
-
-  /** By feature, the index of its accumulator in {@link #accumulatorFeatures}. */
-  final int[] accumulatorIndexes;
+  final SummaryGroup[] groups;
 
   private final ViewTransform inputTransform;
   private final RowLayout outputLayout;
@@ -51,15 +45,7 @@ public final class ViewAggregator {
         throw e.withContext(describeFeature(view, feature));
       }
     }
-    List<Accumulator> accumulators =
-        aggregates.stream().map(Aggregate::accumulator).distinct().toList();
-    accumulatorIndexes =
-        aggregates.stream().map(Aggregate::accumulator).mapToInt(accumulators::indexOf).toArray();
-    accumulatorFeatures = new int[accumulators.size()];
-    IntStream.range(0, aggregates.size())
-        .boxed()
-        .sorted(Comparator.comparingLong(feature -> aggregates.get(feature).window().lengthMicros))
-        .forEach(feature -> accumulatorFeatures[accumulatorIndexes[feature]] = feature);
+    groups = SummaryGroup.createGroups(aggregates);
   }
 
   /** Compiles the generation {@code view}, or throws for its first invalid feature. */
@@ -120,6 +106,12 @@ public final class ViewAggregator {
     BitSet features = new BitSet();
     features.set(0, aggregates.size());
     return features;
+  }
+
+  /** Returns a value that is equal for the features with the same expression and filter. */
+  long getInputKey(int featureIndex) {
+    return (long) inputs.getExpressionIndex(featureIndex) << Integer.SIZE
+        | Integer.toUnsignedLong(inputs.getFilterIndex(featureIndex));
   }
 
   private Aggregate createAggregate(FeatureDefinition feature, int index) {

@@ -57,12 +57,15 @@ public final class ViewReader {
   private final AggregateResult result = new AggregateResult();
   private final Event event = new Event();
   private final SharedState[] states;
+  private final boolean needsIds;
 
   // By column of the row.
   private final int[] features;
   private final Aggregate[] aggregates;
   private final SharedState[] statesByColumn;
   private final long[] startMicros;
+  private final int[] groupIndexes;
+  private final int[] laneIndexes;
 
   /** The columns from the latest window start to the earliest, of which some first are complete. */
   private final int[] sortedColumns;
@@ -92,6 +95,14 @@ public final class ViewReader {
     sortedColumns = new int[features.length];
     statesByColumn = new SharedState[features.length];
     states = createStates();
+    needsIds = Arrays.stream(states).anyMatch(shared -> shared.state instanceof ListState);
+    groupIndexes = new int[features.length];
+    laneIndexes = new int[features.length];
+    for (int column = 0; column < features.length; column++) {
+      Accumulator lane = aggregates[column].accumulator();
+      groupIndexes[column] = SummaryGroup.findGroupIndex(view.groups, lane);
+      laneIndexes[column] = view.groups[groupIndexes[column]].findLane(lane);
+    }
   }
 
   private SharedState[] createStates() {
@@ -106,24 +117,20 @@ public final class ViewReader {
               List.of(
                   accumulator.function,
                   ViewAggregator.getParameters(aggregation),
-                  getInputKey(feature),
+                  view.getInputKey(feature),
                   accumulator.function.limitsTileValues() ? accumulator.stepMicros : 0),
               _ -> {
                 created.add(new SharedState(accumulator.createState(), feature));
                 return created.getLast();
               });
     }
-    created.sort(Comparator.comparingLong(shared -> getInputKey(shared.feature)));
+    created.sort(Comparator.comparingLong(shared -> view.getInputKey(shared.feature)));
     for (int index = 1; index < created.size(); index++) {
       created.get(index).repeatsInput =
-          getInputKey(created.get(index).feature) == getInputKey(created.get(index - 1).feature);
+          view.getInputKey(created.get(index).feature)
+              == view.getInputKey(created.get(index - 1).feature);
     }
     return created.toArray(SharedState[]::new);
-  }
-
-  private long getInputKey(int feature) {
-    return (long) view.inputs.getExpressionIndex(feature) << Integer.SIZE
-        | Integer.toUnsignedLong(view.inputs.getFilterIndex(feature));
   }
 
   /**
@@ -158,7 +165,10 @@ public final class ViewReader {
     int[] sorted =
         IntStream.range(0, features.length)
             .boxed()
-            .sorted(Comparator.<Integer>comparingLong(column -> startMicros[column]).reversed())
+            .sorted(
+                Comparator.<Integer>comparingLong(column -> startMicros[column])
+                    .reversed()
+                    .thenComparingInt(column -> groupIndexes[column]))
             .mapToInt(Integer::intValue)
             .toArray();
     Arrays.setAll(sortedColumns, index -> sorted[index]);
@@ -198,9 +208,13 @@ public final class ViewReader {
         break;
       } else if (eventCount == maxEventCount) {
         return Outcome.TOO_MANY_EVENTS;
-      } else if (!inputs.trySelect(stored, event)) {
+      } else if (!inputs.trySelect(stored)) {
         return Outcome.UNREADABLE;
       }
+      if (needsIds) {
+        event.setIdentity(stored);
+      }
+      event.timeMicros = timeMicros;
       addEvent(timeMicros);
     }
     while (finishedCount < completeCount) {
@@ -228,18 +242,27 @@ public final class ViewReader {
 
   /** Computes the row from {@code summary}, which belongs to a compilation of the same view. */
   public Outcome readSummary(ViewSummary summary) {
-    loadSum = summary.prefetch();
+    loadSum = summary.prefetch(false);
     beginRow();
+    int previous = -1;
     for (int index = 0; index < completeCount; index++) {
       int column = sortedColumns[index];
-      int feature = features[column];
-      Aggregate aggregate = summary.view.getAggregate(feature);
-      Summary.ReadOutcome outcome =
-          summary.summaries[view.accumulatorIndexes[feature]].read(aggregate, readMicros, result);
-      if (outcome != Summary.ReadOutcome.COMPLETE) {
-        return outcome == Summary.ReadOutcome.BUSY ? Outcome.BUSY : Outcome.DISCARDED;
+      int groupIndex = groupIndexes[column];
+      if (previous < 0
+          || groupIndexes[previous] != groupIndex
+          || startMicros[previous] != startMicros[column]) {
+        Summary.ReadOutcome outcome =
+            summary.summaries[groupIndex].read(aggregates[column].window(), readMicros, result);
+        if (outcome != Summary.ReadOutcome.COMPLETE) {
+          return outcome == Summary.ReadOutcome.BUSY ? Outcome.BUSY : Outcome.DISCARDED;
+        }
       }
-      results.writeResult(column, aggregate, result);
+      CompositeKernel kernel = view.groups[groupIndex].kernel;
+      if (kernel != null) {
+        kernel.finishLane(laneIndexes[column], readMicros, result);
+      }
+      results.writeResult(column, aggregates[column], result);
+      previous = column;
     }
     length = row.finish();
     return Outcome.COMPLETE;

@@ -1,25 +1,23 @@
 package dev.genlock.aggregate;
 
+import java.util.Arrays;
+
 /**
  * The summaries of all accumulators of one view for one key. A {@link SummaryWriter} changes it,
  * and a {@link ViewReader} on any thread reads it.
  */
 public final class ViewSummary {
-  final ViewAggregator view;
-
-  /** By accumulator, in the order of {@link ViewAggregator#accumulatorFeatures}. */
+  /** By {@link SummaryGroup}. */
   final Summary[] summaries;
 
   /** The earliest read time for which the tiles were last discarded. */
   long minReadMicros = Long.MIN_VALUE;
 
   ViewSummary(ViewAggregator view) {
-    this.view = view;
-    summaries = new Summary[view.accumulatorFeatures.length];
-    for (int index = 0; index < summaries.length; index++) {
-      summaries[index] =
-          view.getAggregate(view.accumulatorFeatures[index]).accumulator().createSummary();
-    }
+    summaries =
+        Arrays.stream(view.groups)
+            .map(group -> group.accumulator.createSummary())
+            .toArray(Summary[]::new);
   }
 
   /** Returns whether reads fail until {@link SummaryWriter#repair} has finished. */
@@ -42,10 +40,10 @@ public final class ViewSummary {
   }
 
   /** See {@link Summary#prefetch}. */
-  long prefetch() {
+  long prefetch(boolean isWrite) {
     long sum = 0;
     for (Summary summary : summaries) {
-      sum += summary.prefetch();
+      sum += isWrite ? summary.prefetchNewestTile() : summary.prefetch();
     }
     return sum;
   }

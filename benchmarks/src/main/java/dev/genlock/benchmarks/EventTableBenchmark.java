@@ -123,11 +123,13 @@ public final class EventTableBenchmark implements AutoCloseable {
     }
     System.out.printf("  load: %d ns per event%n", (getCpuNanos() - startNanos) / totalCount);
     long loadedBytes = memory.getUsedBytes();
-    while (memory.estimateReclaimableBytes() > 0) {
+    for (long usedBytes = 0;
+        usedBytes != memory.getUsedBytes() || memory.estimateReclaimableBytes() > 0; ) {
+      usedBytes = memory.getUsedBytes();
       memory.reclaim();
     }
     System.out.printf(
-        "  memory: %,d bytes (%.1f per event), and %,d before compaction%n",
+        "  memory: %,d bytes (%.1f per event), and %,d at the end of the load%n",
         memory.getUsedBytes(), (double) memory.getUsedBytes() / (double) totalCount, loadedBytes);
     summarizeKeys();
     measureNanos("read", this::readBatch);

@@ -86,6 +86,11 @@ public final class RowBlockReader {
     return KeyHash.compute(block, keyOffset, keyLength);
   }
 
+  /** See {@link KeyHash#computeOfEntityKey}. */
+  public long computeEntityKeyHash() {
+    return KeyHash.computeOfEntityKey(block, keyOffset, keyLength);
+  }
+
   private GenlockException createError(String defect) {
     return GenlockException.invalidArgument(
         "malformed row block: the entry at offset %d of %d has %s"

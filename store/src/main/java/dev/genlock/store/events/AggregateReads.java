@@ -77,13 +77,13 @@ public final class AggregateReads {
   /** A write overlaps only a read that began before the key was pending, so retries are rare. */
   private Outcome readLargeKey(LargeKey key, ViewTransform view, ViewReader reader) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      long stamp = key.lock.tryOptimisticRead();
+      long stamp = key.tryOptimisticRead();
       for (int spinCount = 0; stamp == 0 && spinCount < MAX_SPIN_COUNT; spinCount++) {
         Thread.onSpinWait();
-        stamp = key.lock.tryOptimisticRead();
+        stamp = key.tryOptimisticRead();
       }
       Outcome outcome = stamp == 0 ? Outcome.BUSY : readUnvalidated(key, view, reader);
-      if (key.lock.validate(stamp)) {
+      if (key.validate(stamp)) {
         return outcome;
       }
     }
@@ -103,7 +103,7 @@ public final class AggregateReads {
         summary.isOutdated = true;
       }
     }
-    if ((summary == null || summary.isOutdated) && ++key.scanCount == SCAN_COUNT_PER_SUMMARY) {
+    if ((summary == null || summary.isOutdated) && ++key.scanCount % SCAN_COUNT_PER_SUMMARY == 0) {
       key.tableSummaries.requestSummary(key, view);
     }
     return scanKey(key, reader);

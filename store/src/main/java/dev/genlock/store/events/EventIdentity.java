@@ -8,7 +8,7 @@ final class EventIdentity implements Comparable<EventIdentity> {
   static final EventIdentity MIN = new EventIdentity(Long.MIN_VALUE, new byte[0]);
   static final EventIdentity MAX = new EventIdentity(Long.MAX_VALUE, new byte[0]);
 
-  private final long timeMicros;
+  final long timeMicros;
   private final byte[] id;
 
   EventIdentity(long timeMicros, byte[] id) {

@@ -4,15 +4,16 @@ import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.table.SourceTable;
+import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableFactory;
-import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table whose keys are {@link EventKey}s, and whose rows have the event times of their keys.
+ * A table whose keys are {@link EventKey}s, and whose rows have the event times of their keys. It
+ * ignores the hashes that it is given.
  *
  * <p>It publishes a table with one record for each entity key, so a read finds a key's events as it
  * finds a row. The record is the key's only {@linkplain ChunkReader chunk}, or refers to a {@link
@@ -107,7 +108,7 @@ public final class EventTable implements SourceTable {
     LargeKey largeKey =
         loadRecord(key, keyOffset, EventKey.getEntityKeyLength(key, keyOffset, keyLength), reader);
     if (largeKey != null) {
-      largeKey.tryLoadChunk(largeKey.getChunk(identity).getValue(), reader);
+      largeKey.tryLoadChunk(largeKey.getChunk(identity).id(), reader);
     }
     return reader.trySeek(identity);
   }
@@ -121,6 +122,11 @@ public final class EventTable implements SourceTable {
   @Override
   public void sample(RandomGenerator random, int count, int tableId, RowBlockWriter output) {
     scans.sample(random, count, tableId, output);
+  }
+
+  @Override
+  public Table getPrefetchedTable() {
+    return entityKeys;
   }
 
   @Override
@@ -173,12 +179,12 @@ public final class EventTable implements SourceTable {
       isReplaced = writer.writeChange(reader, identity, event);
       saveSmallKey(key, keyOffset, entityLength);
     } else {
-      long stamp = largeKey.lock.writeLock();
+      long stamp = largeKey.writeLock();
       try {
         isReplaced = changeLargeKey(largeKey, identity, event);
         shrinkKey(largeKey, key, keyOffset, entityLength);
       } finally {
-        largeKey.lock.unlockWrite(stamp);
+        largeKey.unlockWrite(stamp);
       }
     }
     bytesSinceReclaim += reader.length;
@@ -200,7 +206,7 @@ public final class EventTable implements SourceTable {
     } else {
       LargeKey largeKey = new LargeKey(chunks, summaries);
       largeKey.eventCount = writer.getEventCount();
-      largeKey.chunkIds.put(EventIdentity.MIN, ++lastChunkId);
+      largeKey.addChunk(EventIdentity.MIN, ++lastChunkId);
       saveChunk(largeKey, EventIdentity.MIN, lastChunkId);
       summaries.addKey(largeKey);
       byte[] reference = largeKeys.addKey(largeKey);
@@ -215,10 +221,10 @@ public final class EventTable implements SourceTable {
 
   private boolean changeLargeKey(
       LargeKey key, EventIdentity identity, @Nullable StoredEvent event) {
-    Map.Entry<EventIdentity, Long> chunk = key.getChunk(identity);
-    key.tryLoadChunk(chunk.getValue(), reader);
+    LargeKey.Chunk chunk = key.getChunk(identity);
+    key.tryLoadChunk(chunk.id(), reader);
     boolean isReplaced = writer.writeChange(reader, identity, event);
-    saveChunk(key, chunk.getKey(), chunk.getValue());
+    saveChunk(key, chunk.floor(), chunk.id());
     key.eventCount += (event == null ? 0 : 1) - (isReplaced ? 1 : 0);
     summaries.handleChange(
         key,
@@ -253,7 +259,7 @@ public final class EventTable implements SourceTable {
     whole.open(writer.length);
     copyEvents(whole, newerCount);
     EventIdentity newerFloor = whole.event.copyIdentity();
-    key.chunkIds.put(newerFloor, ++lastChunkId);
+    key.addChunk(newerFloor, ++lastChunkId);
     saveChunk(key, newerFloor, lastChunkId);
     copyEvents(whole, eventCount - newerCount);
     saveChunk(key, floor, chunkId);

@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entity key whose events do not fit one chunk, and its summaries.
  *
- * <p>The protocol loop holds the write lock of {@link #lock} while it changes one event. A read
- * loop never blocks it: it reads optimistically, and discards what it has read if it overlapped.
+ * <p>The protocol loop holds its write lock while it changes one event. A read loop never blocks
+ * it: it reads optimistically, and discards what it has read if it overlapped.
  */
-final class LargeKey {
+@SuppressWarnings("serial") // It is its own lock only to save a cache miss.
+final class LargeKey extends StampedLock {
   private static final KeySummary[] NO_SUMMARIES = {};
 
-  final StampedLock lock = new StampedLock();
   final TableSummaries tableSummaries;
 
   /** The id of each chunk by the least identity that it takes. The first is {@code MIN}. */
@@ -39,14 +39,34 @@ final class LargeKey {
 
   private final SourceTable chunks;
 
+  /** The last entry of {@link #chunkIds}, which takes most events, or null to look it up. */
+  private @Nullable Chunk newestChunk;
+
+  /** {@code floor} is the least identity that the chunk takes. */
+  record Chunk(EventIdentity floor, long floorMicros, long id) {}
+
   LargeKey(SourceTable chunks, TableSummaries tableSummaries) {
     this.chunks = chunks;
     this.tableSummaries = tableSummaries;
   }
 
   /** Returns the chunk that takes {@code identity}. */
-  Map.Entry<EventIdentity, Long> getChunk(EventIdentity identity) {
-    return Objects.requireNonNull(chunkIds.floorEntry(identity));
+  Chunk getChunk(EventIdentity identity) {
+    if (newestChunk == null) {
+      newestChunk = toChunk(chunkIds.lastEntry());
+    }
+    return identity.timeMicros > newestChunk.floorMicros
+        ? newestChunk
+        : toChunk(chunkIds.floorEntry(identity));
+  }
+
+  private static Chunk toChunk(Map.Entry<EventIdentity, Long> entry) {
+    return new Chunk(entry.getKey(), entry.getKey().timeMicros, entry.getValue());
+  }
+
+  void addChunk(EventIdentity floor, long chunkId) {
+    chunkIds.put(floor, chunkId);
+    newestChunk = null;
   }
 
   /** Opens a chunk, or returns false if a concurrent change has removed it. */
@@ -63,6 +83,7 @@ final class LargeKey {
   /** Removes the chunk whose least identity is {@code floor}. A neighbor takes its range. */
   void removeChunk(EventIdentity floor) {
     long chunkId = Objects.requireNonNull(chunkIds.remove(floor));
+    newestChunk = null;
     chunks.remove(KeyHash.computeInt64(chunkId), KeyCodec.encodeInt64(chunkId), 0, Long.BYTES);
     if (floor.compareTo(EventIdentity.MIN) == 0 && !chunkIds.isEmpty()) {
       chunkIds.put(EventIdentity.MIN, chunkIds.pollFirstEntry().getValue());

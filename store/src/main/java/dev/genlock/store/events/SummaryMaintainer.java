@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds, repairs and evicts the summaries of all replicas on one protocol loop, in slices between
@@ -88,10 +87,9 @@ public final class SummaryMaintainer {
   }
 
   /**
-   * Returns whether a key that is too large to scan still waits for its summary of {@code view}, or
-   * of any view if that is null.
+   * Returns whether a key that is too large to scan still waits for its summary of {@code view}.
    */
-  public boolean isBuilding(@Nullable ViewTransform view) {
+  public boolean isBuilding(ViewTransform view) {
     return tables.stream().anyMatch(table -> table.isBuilding(view));
   }
 

@@ -60,15 +60,15 @@ final class TableSummaries {
     return byteCount;
   }
 
-  /** Returns whether a summary of {@code view}, or of any view if it is null, is being built. */
+  /** Returns whether a summary of {@code view} is being built for a key that needs one. */
   @SuppressWarnings("ReferenceEquality") // A node compiles each view once.
-  boolean isBuilding(@Nullable ViewTransform view) {
+  boolean isBuilding(ViewTransform view) {
     return unfinished.stream()
         .anyMatch(
             summary ->
                 !summary.isBuilt
                     && summary.key.eventCount >= EAGER_EVENT_COUNT
-                    && (view == null || summary.view == view));
+                    && summary.view == view);
   }
 
   /** Asks for a summary that the key lacks or that is outdated. Thread-safe. */
@@ -99,7 +99,6 @@ final class TableSummaries {
       }
     }
     for (Request request = requests.poll(); request != null; request = requests.poll()) {
-      request.key.scanCount = 0;
       if (keys.contains(request.key)) {
         startSummary(request.key, request.view);
       }

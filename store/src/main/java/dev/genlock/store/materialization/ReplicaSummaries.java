@@ -41,13 +41,7 @@ final class ReplicaSummaries {
       return true;
     }
     update(clusterTimeMicros);
-    return !maintainer.isBuilding(view.transform);
-  }
-
-  /** Returns whether a key that is too large to scan still waits for a summary. */
-  boolean isBuilding(long clusterTimeMicros) {
-    update(clusterTimeMicros);
-    return maintainer.isBuilding(null);
+    return view.transform == null || !maintainer.isBuilding(view.transform);
   }
 
   private void listTables(BiConsumer<EventTable, List<ViewTransform>> consumer) {

@@ -159,7 +159,7 @@ final class RowMerger {
       int tableId = source == null ? 0 : DataVersionRouter.getOwnTableId(write.kind, source, id);
       Table rows = source == null || TableIds.isArchive(tableId) ? null : state.findRows(tableId);
       if (rows != null) {
-        state.getPrefetcher().addKey(rows, next.computeKeyHash());
+        state.getPrefetcher().addKey(rows, next.computeEntityKeyHash());
       }
     }
     state.getPrefetcher().flush();

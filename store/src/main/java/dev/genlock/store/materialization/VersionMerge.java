@@ -177,7 +177,7 @@ final class VersionMerge extends BackgroundTask {
 
     Table stagedRows = shard.state().findRows(stagedTableId);
     for (RowBlockReader row = page.createReader(); stagedRows != null && row.next(); ) {
-      shard.state().getPrefetcher().addKey(stagedRows, row.computeKeyHash());
+      shard.state().getPrefetcher().addKey(stagedRows, row.computeEntityKeyHash());
     }
     shard.state().getPrefetcher().flush();
     long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);

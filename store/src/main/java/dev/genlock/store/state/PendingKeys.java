@@ -1,6 +1,5 @@
 package dev.genlock.store.state;
 
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.BitSet;
@@ -59,10 +58,7 @@ public final class PendingKeys {
     for (LogEntry entry : entries) {
       for (RowBlockReader rows = entry.readSourceRows(); rows.next(); ) {
         if (TableIds.isServed(rows.getTableId())) {
-          long keyHash =
-              KeyHash.computeOfEntityKey(
-                  rows.getBuffer(), rows.getKeyOffset(), rows.getKeyLength());
-          long element = combine(rows.getTableId(), keyHash);
+          long element = combine(rows.getTableId(), rows.computeEntityKeyHash());
           slots[findSlot(slots, element)] = element;
         }
       }

@@ -1,6 +1,5 @@
 package dev.genlock.store.state;
 
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.table.SourceTable;
@@ -56,7 +55,7 @@ final class RowLoader {
         (isStaged ? table.newestStagedRow : table.newestRow).recordRow(rows);
       }
       destinations[count] = state.getRowsFor(table, isStaged, rows);
-      hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
+      hashes[count] = rows.computeEntityKeyHash();
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();
       rowOffsets[count] = rows.getRowOffset();

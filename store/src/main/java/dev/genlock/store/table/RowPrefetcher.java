@@ -10,10 +10,7 @@ public final class RowPrefetcher implements KeyPrefetcher {
 
   @Override
   public void addKey(Table table, long hash) {
-    if (!(table instanceof RowTable rows)) {
-      return;
-    }
-    lookups.setLookup(keyCount, rows, hash);
+    lookups.setLookup(keyCount, (RowTable) table.getPrefetchedTable(), hash);
     if (++keyCount == LookupBatch.WINDOW_SIZE) {
       flush();
     }

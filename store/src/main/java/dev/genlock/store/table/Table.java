@@ -33,6 +33,11 @@ public interface Table {
   /** Adds {@code count} distinct, uniformly chosen rows to {@code output}, or all if fewer. */
   void sample(RandomGenerator random, int count, int tableId, RowBlockWriter output);
 
+  /** Returns the table that a lookup reads first, by the hash of the entity key. */
+  default Table getPrefetchedTable() {
+    return this;
+  }
+
   long getRowCount();
 
   /** Returns the total length of the current keys and rows, without overhead. */

@@ -136,9 +136,9 @@ class AggregateReadsTest {
     assertThat(reads.lacksSummary()).isTrue();
 
     updateSummaries();
-    assertThat(maintainer.isBuilding(null)).isTrue();
+    assertThat(maintainer.isBuilding(SELECTION.transform())).isTrue();
     runSlices(Integer.MAX_VALUE);
-    assertThat(maintainer.isBuilding(null)).isFalse();
+    assertThat(maintainer.isBuilding(SELECTION.transform())).isFalse();
     assertThat(readValue(0, 1)).isEqualTo(500.0);
 
     putEvent(0, nowMicros, 7, null, "t");
