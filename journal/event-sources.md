@@ -31,3 +31,23 @@ Leases carry the pairs, so they create no epoch. Loads and declarations do start
 
 Checking a sum against concurrent writes is a subset problem. The scenario's views instead list the window's events with `last_n`. The oracle recomputes ten other features from that list, and each event is checked like a row.
 A third of the simulator's seeds run it. Backups are not simulated; `AggregateEndToEndTest` covers them.
+
+## Wrong answers found by review, before release
+
+- A merge load with `--complete-since` after a replace load moved the start back, although the served version ignores its older rows. The statement now begins at that version's as-of time.
+- The start was recomputed from the present inputs, so closing the input with the shortest history moved it back. It is now fixed before an input's start is forgotten.
+
+## Checks
+
+The simulator passed 600 seeds, 200 of them with events: 59,714 reads, 423 switches of data versions and 469 erasures.
+
+The NYC green taxi trips of April 2020 (35,612 trips) were checked by hand, with 15 features over each of 1h, 1d and 7d, grouped by pickup zone as the second grouping.
+
+| Comparison | Values | Result |
+|---|---|---|
+| Serving against training: 24 periods of 9 days, shifted to end at the present (242,110 events), read at two times | 286,200 each time | No bit or status differs |
+| Training at each trip's time against DuckDB's `RANGE` windows: `count`, filtered `count`, `sum` (against `DECIMAL`), `min`, `max`, `first`, `last`, `distinct_count` | 106,836 each | Equal |
+| The same for `mean` and `variance`, which DuckDB adds in float64 | 106,836 each | Within a relative 6.1e-16 and 1.1e-12 |
+| `approx_percentile` against `quantile_disc` | 106,836 | Within 0.37% |
+
+`last_n`, `last_distinct`, `top_k` and `approx_distinct` were compared only between serving and training, and `decayed_sum` not at all, because its value depends on the exact read time.

@@ -59,7 +59,7 @@ MUTATIONS = [
     ),
     Mutation(
         "watermark-replaced-history",
-        [("EventCoverage", "progress.baseline().replaced()", "false")],
+        [("EventCoverage", "progress.baseline().hasFixedStart()", "false")],
     ),
     Mutation(
         "watermark-unfilled-window",

@@ -4,10 +4,13 @@ import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_READY;
 import static dev.genlock.core.error.ErrorCode.INVALID_ARGUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
@@ -181,6 +184,61 @@ class EventSourceTest extends DataVersionFixture {
     Instant since = getNow().minus(HOUR);
     loadEvents(since, getNow());
     assertCompleteSince(since);
+  }
+
+  @Test
+  void mergeLoadCompletesNothingThatAReplaceLoadIgnores() {
+    Instant since = getNow().minus(HOUR);
+    int changeId = call(createReplace(1, getNow()).withCompleteSince(since)).changeId();
+    finishChange(call(new AdminRequest.SealReplace("stats", 1, changeId, 10)));
+
+    loadEvents(Watermark.BEGINNING, since);
+    assertCompleteSince(since);
+    advanceTime(HOUR);
+    loadEvents(Watermark.BEGINNING, getNow());
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void keepsItsStartWhenAnInputIsClosed() {
+    Instant start = getNow();
+    checkpoint("old", openWriter("old"), start.minus(DAY), start);
+    checkpoint("new", openWriter("new"), start.minus(HOUR), start);
+    call(new AdminRequest.CloseWriter("stats", 1, "new", 0));
+
+    assertCompleteSince(start.minus(HOUR));
+  }
+
+  @Test
+  void returnsToItsStartWhenAGapIsWaived() {
+    Instant start = getNow();
+    long token = openWriter("kafka");
+    checkpoint("kafka", token, start.minus(DAY), start);
+    advanceTime(HOUR);
+    checkpoint("kafka", token, getNow(), getNow());
+    assertCompleteSince(getNow());
+
+    call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "nothing was ordered"));
+    assertCompleteSince(start.minus(DAY));
+  }
+
+  @Test
+  void admitsALoadByTheEventsThatEachGroupingRetains() {
+    assertThat(estimateLoadBytes(getNow().minus(DAY.multipliedBy(30))))
+        .isPositive()
+        .isCloseTo(estimateLoadBytes(getNow()) / 2, withinPercentage(1));
+  }
+
+  private long estimateLoadBytes(Instant eventTime) {
+    RowBlockWriter sample = new RowBlockWriter();
+    new SourceRowEncoder(findSource(1).definition())
+        .appendTo(
+            sample,
+            findSource(1).id(),
+            Map.of("restaurant_id", 1, "zone_id", 1, "id", 1, "event_time", eventTime),
+            0);
+    return call(new AdminRequest.BeginLoad("stats", 1, 1000, 0, sample.toByteArray()))
+        .requiredBytes();
   }
 
   @Test

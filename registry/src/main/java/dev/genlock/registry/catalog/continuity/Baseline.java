@@ -9,31 +9,34 @@ import org.jspecify.annotations.Nullable;
  * @param complete whether the initial load is sealed or not required
  * @param snapshotMicros the date of the replace load, or else of the initial load, or {@code NONE}
  * @param newestEventMicros the newest event time that the shards have reported, or {@code NONE}
- * @param completeSinceMicros from when to {@code snapshotMicros} an event source has every event,
- *     if that was stated
- * @param replaced whether the rows of an event source up to {@code snapshotMicros} are only loaded
- *     ones
+ * @param completeSinceMicros where the history of an event source starts, if that was stated
+ * @param hasFixedStart whether the starts of its inputs no longer date the history of an event
+ *     source
  */
 public record Baseline(
     boolean complete,
     long snapshotMicros,
     long newestEventMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeSinceMicros,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replaced) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart) {
   public Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
     this(complete, snapshotMicros, newestEventMicros, null, false);
   }
 
   Baseline withNewestEvent(long eventMicros) {
-    return new Baseline(complete, snapshotMicros, eventMicros, completeSinceMicros, replaced);
+    return new Baseline(complete, snapshotMicros, eventMicros, completeSinceMicros, hasFixedStart);
+  }
+
+  Baseline withFixedStart(long sinceMicros) {
+    return new Baseline(complete, snapshotMicros, newestEventMicros, sinceMicros, true);
   }
 
   Baseline withSnapshot(long dateMicros, @Nullable Long sinceMicros) {
-    return new Baseline(true, dateMicros, newestEventMicros, sinceMicros, replaced);
+    return new Baseline(true, dateMicros, newestEventMicros, sinceMicros, hasFixedStart);
   }
 
   public Baseline withComplete(boolean newComplete) {
     return new Baseline(
-        newComplete, snapshotMicros, newestEventMicros, completeSinceMicros, replaced);
+        newComplete, snapshotMicros, newestEventMicros, completeSinceMicros, hasFixedStart);
   }
 }

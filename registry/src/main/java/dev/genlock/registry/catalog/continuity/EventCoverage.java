@@ -43,7 +43,7 @@ public record EventCoverage(Continuity continuity) {
   }
 
   /** Returns where the history starts. A declaration waives gaps, and does not move it. */
-  private long getOriginMicros() {
+  long getOriginMicros() {
     SourceProgress progress = continuity.progress();
     if (progress.getBaselineMicros() == NONE) {
       return Long.MAX_VALUE;
@@ -51,8 +51,8 @@ public record EventCoverage(Continuity continuity) {
     long originMicros =
         Objects.requireNonNullElse(
             progress.baseline().completeSinceMicros(), progress.getBaselineMicros());
-    // A replace load deletes the older events of the inputs, and a loss may have included them.
-    if (progress.baseline().replaced()
+    // A loss may have included the older events of the inputs.
+    if (progress.baseline().hasFixedStart()
         || continuity.getLostUntilMicros() > progress.declaredCompleteUntilMicros()) {
       return originMicros;
     }

@@ -117,12 +117,32 @@ public final class ProgressEditor {
   }
 
   public void addCheckpoint(String input, InputInterval interval) {
+    InputInterval known = inputs.get(input);
+    if (known != null
+        && known.isStarted()
+        && known.merge(interval).sinceMicros() > known.sinceMicros()) {
+      fixHistoryStart();
+    }
     recordWriteTime(nowMicros);
     inputs.merge(input, interval, InputInterval::merge);
   }
 
+  /** Keeps where the history of an event source starts, before an input's start is forgotten. */
+  private void fixHistoryStart() {
+    if (source.definition().isEventSource() && toProgress().getBaselineMicros() != NONE) {
+      baseline = baseline.withFixedStart(createCoverage().getOriginMicros());
+    }
+  }
+
+  private EventCoverage createCoverage() {
+    return new EventCoverage(new Continuity(source, toProgress(), List.of(), nowMicros));
+  }
+
   /** Removes an input that has ended. The records that it lacked remain a loss. */
   public void removeInput(String name) {
+    if (!InputInterval.UNSTARTED.equals(inputs.get(name))) {
+      fixHistoryStart();
+    }
     InputInterval interval = inputs.remove(name);
     long resumeDelayMicros = 0;
     if (interval == null && name.equals(SourceDefinition.PUSH_INPUT)) {
@@ -198,7 +218,12 @@ public final class ProgressEditor {
     boolean isCurrent =
         dateMicros != NONE && nowMicros - dateMicros <= source.getMaxPushPauseMicros();
     if (load.completeSince() != null) {
-      addCompleteInterval(Watermark.toCompleteSinceMicros(load.completeSince()), dateMicros);
+      // The served version has ignored the rows up to its as-of time.
+      long sinceMicros =
+          Math.max(
+              Watermark.toCompleteSinceMicros(load.completeSince()),
+              source.getServedVersion().asOfMicros());
+      addCompleteInterval(sinceMicros, dateMicros);
     } else if (load.full() || !baseline.complete()) {
       setSnapshot(Math.max(baseline.snapshotMicros(), dateMicros), null);
     } else if (dateMicros > (load.asOf() == null ? pushes.getLastMicros() : NONE)) {
@@ -218,10 +243,11 @@ public final class ProgressEditor {
    * Of two periods that do not touch, only the later one counts.
    */
   public void addCompleteInterval(long sinceMicros, long untilMicros) {
-    Continuity before = new Continuity(source, toProgress(), List.of(), nowMicros);
-    long knownMicros = new EventCoverage(before).getStatedSinceMicros();
+    EventCoverage before = createCoverage();
+    long knownMicros = before.getStatedSinceMicros();
     if (untilMicros >= baseline.snapshotMicros()) {
-      boolean extendsKnown = knownMicros < sinceMicros && sinceMicros <= before.getReachedMicros();
+      boolean extendsKnown =
+          knownMicros < sinceMicros && sinceMicros <= before.continuity().getReachedMicros();
       setSnapshot(untilMicros, extendsKnown ? knownMicros : sinceMicros);
       return;
     }

@@ -5,6 +5,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.BeginLoadReply;
@@ -14,6 +15,7 @@ import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.LoadReservation.LoadId;
+import dev.genlock.registry.placement.CapacityModel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -201,8 +203,12 @@ final class MemoryAdmission {
                       : measured.getOrDefault(source.fingerprint(), 0.0);
               // A projection's rows are no larger.
               for (int fedId : fedIds) {
-                if (sourceRowBytes > 0) {
-                  rowBytes.put(editor.getSource(fedId).fingerprint(), sourceRowBytes);
+                SourceGeneration fed = editor.getSource(fedId);
+                if (fed.definition().isEventSource() && !rows.isEmpty()) {
+                  rowBytes.put(
+                      fed.fingerprint(), measureRetainedBytes(fed, rows, editor.nowMicros));
+                } else if (sourceRowBytes > 0) {
+                  rowBytes.put(fed.fingerprint(), sourceRowBytes);
                 }
               }
               return ledger.createReport(
@@ -210,6 +216,20 @@ final class MemoryAdmission {
                   new LoadId(
                       new GenerationName(source.definition().name(), source.number()), staged));
             });
+  }
+
+  /** Returns the mean size of a loaded event in one grouping, in which an expired one has none. */
+  private static double measureRetainedBytes(
+      SourceGeneration grouping, List<RowMeasurer.Row> rows, long nowMicros) {
+    long floorMicros = grouping.getRetentionFloorMicros(nowMicros);
+    return rows.stream()
+        .mapToLong(
+            row ->
+                RowHeader.getEventTimeMicros(row.value(), 0) < floorMicros
+                    ? 0
+                    : CapacityModel.getTableBytes(1, row.value().length))
+        .average()
+        .orElseThrow();
   }
 
   private static List<RowMeasurer.Row> parseSample(

@@ -76,9 +76,11 @@ public final class MemoryEstimator {
     keyCounts.forEach(
         (sourceId, keyCount) -> {
           SourceGeneration source = editor.getSource(sourceId);
+          // The events of a key share its record, so their measured size covers the overhead.
+          long recordCount = source.definition().isEventSource() ? 0 : keyCount;
           addBytes(
               source.keyspaceId(),
-              CapacityModel.getTableBytes(keyCount, keyCount * report.getRowBytes(source)));
+              CapacityModel.getTableBytes(recordCount, keyCount * report.getRowBytes(source)));
         });
     for (ViewGeneration view : editor.image.views.getAll().values()) {
       if (view.state().isMaintained()) {
