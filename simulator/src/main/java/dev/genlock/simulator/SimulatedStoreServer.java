@@ -169,6 +169,10 @@ final class SimulatedStoreServer implements Server {
     loop.execute(
         () -> {
           StoreNode node = new StoreNode(settings, environment);
+          if (cluster.shape.shardLoopCount() > 0) {
+            // The node is busy, half busy and idle in turn.
+            node.setSpareCpuMeter(() -> cluster.scheduler.getNowNanos() / 3_000_000_000L % 3 / 2.0);
+          }
           node.setLayoutSaver(
               onSaved -> {
                 ClusterImage image = node.getImage();

@@ -21,12 +21,14 @@ final class FlushScheduler {
 
   private static final int LEADS_PER_ROUND = 10;
 
-  /** The shortest round of any node. It paces the rows whose round is unknown or too near. */
-  private static final long MIN_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_PACE_NANOS = 2_000_000;
 
   private final EventLoop loop;
   private final Batch immediateBatch;
   private final Map<NodeLink, Round> roundsByLink = new HashMap<>();
+
+  /** The time between two flushes of the rows whose round is unknown or too near. */
+  private long paceNanos = MAX_PACE_NANOS;
 
   /** Queues that are flushed together. */
   private final class Batch {
@@ -83,7 +85,7 @@ final class FlushScheduler {
 
   /** Flushes {@code queue} at once, or after a short wait while the client is busy. */
   void flushSoon(ShardWriteQueue queue) {
-    immediateBatch.add(queue, immediateBatch.flushNanos + MIN_INTERVAL_NANOS - loop.getNanoTime());
+    immediateBatch.add(queue, immediateBatch.flushNanos + paceNanos - loop.getNanoTime());
   }
 
   /** Flushes {@code queue} in time for the next round of {@code primary}. */
@@ -99,6 +101,7 @@ final class FlushScheduler {
 
   void recordRound(NodeLink primary, ClientReply.NextRound nextRound) {
     long intervalNanos = nextRound.intervalMicros() * 1000L;
+    paceNanos = Math.min(MAX_PACE_NANOS, intervalNanos / 2);
     if (intervalNanos <= 3 * MIN_LEAD_NANOS) {
       roundsByLink.remove(primary);
       return;

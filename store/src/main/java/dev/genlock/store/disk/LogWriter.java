@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * have a torn tail or old content.
  */
 final class LogWriter implements AutoCloseable {
-  /** How long a busy log waits for the other primaries' entries of a round before it syncs. */
-  private static final long LINGER_NANOS = 1_000_000;
+  /**
+   * Before it syncs, a busy log waits for the other primaries' entries of a round: for this part of
+   * its recent idle times, which follow the length of the rounds.
+   */
+  private static final int IDLE_TIME_PER_LINGER = 4;
+
+  private static final long MAX_LINGER_NANOS = 1_000_000;
 
   /** The log counts as busy for this long after a group of {@link #MIN_BUSY_CALLBACK_COUNT}. */
   private static final long BUSY_NANOS = 20_000_000;
@@ -47,6 +52,7 @@ final class LogWriter implements AutoCloseable {
       Thread.ofPlatform().name("genlock-log").daemon().unstarted(this::run);
   private @Nullable RecordFileWriter segment;
   private long segmentPosition;
+  private long peakIdleNanos;
   private long busyUntilNanos = System.nanoTime();
   private volatile boolean failed;
 
@@ -102,9 +108,14 @@ final class LogWriter implements AutoCloseable {
         List<Command> group = new ArrayList<>();
         do {
           group.clear();
+          long waitStartNanos = System.nanoTime();
           group.add(commands.take());
+          long idleNanos =
+              Math.min(
+                  System.nanoTime() - waitStartNanos, 2 * IDLE_TIME_PER_LINGER * MAX_LINGER_NANOS);
+          peakIdleNanos = Math.max(idleNanos, peakIdleNanos * 7 / 8);
           if (System.nanoTime() - busyUntilNanos < 0) {
-            LockSupport.parkNanos(LINGER_NANOS);
+            LockSupport.parkNanos(Math.min(MAX_LINGER_NANOS, peakIdleNanos / IDLE_TIME_PER_LINGER));
           }
           commands.drainTo(group);
         } while (commitGroup(group));

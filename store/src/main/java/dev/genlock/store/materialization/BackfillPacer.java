@@ -10,6 +10,9 @@ package dev.genlock.store.materialization;
  * so backfills slow down on a busy machine. See journal/rollout-cost.md.
  */
 final class BackfillPacer {
+  /** Leaves time to apply the rows, and for the writes of other shards. */
+  private static final double MAX_IDLE_SHARE = 0.75;
+
   private static final long RAMP_NANOS = 10_000_000_000L;
 
   /** Longer than the stall of a failover, which must not restart the ramp. */
@@ -25,6 +28,7 @@ final class BackfillPacer {
 
   private final double initialShare;
   private final double maxShare;
+  private double idleShare;
   private long rampStartNanos;
   private long refillNanos;
   private long creditNanos;
@@ -41,6 +45,11 @@ final class BackfillPacer {
     refillNanos = nowNanos;
   }
 
+  /** Raises the share while the node has processors that reads do not need. */
+  void setSpareCpu(double spareCpu) {
+    idleShare = spareCpu * MAX_IDLE_SHARE;
+  }
+
   /** Returns whether a page may be computed now. If one is, call {@link #endPage} after it. */
   boolean tryBeginPage(long nowNanos) {
     if (nowNanos - refillNanos > RESET_NANOS) {
@@ -48,7 +57,7 @@ final class BackfillPacer {
       creditNanos = 0;
     } else {
       double rampFraction = Math.min(1, (double) (nowNanos - rampStartNanos) / RAMP_NANOS);
-      double share = initialShare + rampFraction * (maxShare - initialShare);
+      double share = Math.max(idleShare, initialShare + rampFraction * (maxShare - initialShare));
       creditNanos =
           Math.min(MAX_CREDIT_NANOS, creditNanos + (long) (share * (nowNanos - refillNanos)));
     }

@@ -5,6 +5,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.round.RoundPlan;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class RoundScheduler {
   private final Supplier<RoundPlan> currentPlan;
   private final LongSupplier sharedClock;
   private final IntSupplier takePeerCount;
+  private final DoubleSupplier getSpeedup;
   private final IntSupplier round;
   private final ConcurrentLinkedQueue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
@@ -53,12 +55,14 @@ final class RoundScheduler {
       Supplier<RoundPlan> currentPlan,
       LongSupplier sharedClock,
       IntSupplier takePeerCount,
+      DoubleSupplier getSpeedup,
       IntSupplier round) {
     this.loop = loop;
     this.maxArrivalBytes = maxArrivalBytes;
     this.currentPlan = currentPlan;
     this.sharedClock = sharedClock;
     this.takePeerCount = takePeerCount;
+    this.getSpeedup = getSpeedup;
     this.round = round;
     intervalEndNanos = loop.getNanoTime();
   }
@@ -178,7 +182,7 @@ final class RoundScheduler {
       beginInterval(
           startNanos,
           startSharedNanos,
-          plan.computeDirectRoundNanos(entryCount, peerCount),
+          plan.computeDirectRoundNanos(entryCount, peerCount, getSpeedup.getAsDouble()),
           isRegular);
     }
     if (hasArrivals || hasWork) {

@@ -29,6 +29,7 @@ import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.RoundTrip;
+import dev.genlock.store.scheduling.SpareCpuMeter;
 import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.serving.ProxiedConnection;
 import dev.genlock.store.serving.RequestProxy;
@@ -40,6 +41,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +70,7 @@ public final class StoreNode {
 
   private final EpochAcknowledger acknowledger;
 
+  private DoubleSupplier spareCpuMeter = () -> 0;
   private Runnable onImage = () -> {};
   private boolean isCollectingBackfills;
 
@@ -221,6 +224,11 @@ public final class StoreNode {
     return session.getPosition();
   }
 
+  /** {@code meter} is a {@link SpareCpuMeter}. Without one, the node always counts as busy. */
+  public void setSpareCpuMeter(DoubleSupplier meter) {
+    spareCpuMeter = meter;
+  }
+
   /** {@code listener} runs on the node loop before the node follows a new image. */
   public void setImageListener(Runnable listener) {
     onImage = listener;
@@ -245,6 +253,7 @@ public final class StoreNode {
 
   private void tick() {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
+    links.setSpareCpu(spareCpuMeter.getAsDouble());
     slowness.tick(groups.listReports());
     groups.tick(slowness);
     groups.listReports().forEach(report -> report.awaitedIds().forEach(links.silence::awaitReply));

@@ -37,6 +37,7 @@ final class FrameSender {
   /** The time by which the bucket is full again. */
   private long refilledNanos;
 
+  private double speedup = 1;
   private long gapEndNanos;
   private boolean isFlushQueued;
   private boolean wasLastSpaced;
@@ -56,6 +57,11 @@ final class FrameSender {
     burstNanos = ((long) (BURST_SHARE * budget.framesPerSecond() - 1)) * nanosPerFrame;
     refilledNanos = loop.getNanoTime();
     gapEndNanos = refilledNanos;
+  }
+
+  /** Makes later frames count less by this factor. */
+  void setSpeedup(double newSpeedup) {
+    speedup = newSpeedup;
   }
 
   /** Sends at the end of this loop pass, or as soon as the budget allows. */
@@ -136,7 +142,10 @@ final class FrameSender {
         gapEndNanos = nowNanos + gapNanos;
       }
       int frameCount = flushLink((takesSpaced ? spacedLinks : promptLinks).getFirst());
-      refilledNanos = nowNanos + Math.max(0, refilledNanos - nowNanos) + frameCount * nanosPerFrame;
+      refilledNanos =
+          nowNanos
+              + Math.max(0, refilledNanos - nowNanos)
+              + (long) (frameCount * nanosPerFrame / speedup);
     }
   }
 

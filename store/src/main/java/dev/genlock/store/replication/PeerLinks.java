@@ -42,6 +42,8 @@ public final class PeerLinks {
   private final Counter sentFrames;
   private final Counter sentBytes;
   private volatile RoundPlan plan;
+  private volatile double spareCpu;
+  private volatile double speedup = 1;
 
   /** Runs on the node loop. */
   public interface Listener {
@@ -102,6 +104,21 @@ public final class PeerLinks {
   /** Must be called every {@link ReplicaContext#TICK_NANOS}. */
   public void tick() {
     fragments.tick();
+  }
+
+  /** See {@link FrameBudget#computeSpeedup}. */
+  public void setSpareCpu(double newSpareCpu) {
+    spareCpu = newSpareCpu;
+    speedup = budget.computeSpeedup(spareCpu);
+    sender.setSpeedup(speedup);
+  }
+
+  double getSpareCpu() {
+    return spareCpu;
+  }
+
+  double getSpeedup() {
+    return speedup;
   }
 
   public CopyBudget getCopyBudget() {

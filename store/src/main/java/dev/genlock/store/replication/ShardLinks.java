@@ -83,6 +83,16 @@ public final class ShardLinks {
     return copyBudget;
   }
 
+  /** Returns a value from 0, for a busy node, to 1. */
+  public double getSpareCpu() {
+    return links.getSpareCpu();
+  }
+
+  /** Returns the factor by which the node's spare CPU time shortens its rounds. */
+  public double getSpeedup() {
+    return links.getSpeedup();
+  }
+
   public RoundPlan getRoundPlan() {
     return links.getRoundPlan();
   }

@@ -3,7 +3,7 @@ package dev.genlock.store.round;
 /**
  * How many frames a store node may send to its peers.
  *
- * @param framesPerSecond the limit for any one second
+ * @param framesPerSecond the limit of a busy node for any one second
  * @param maxDirectPeerCount a shard with more peers reaches its caches through relays
  * @param minRelayRoundNanos the shortest interval between the entries of such a shard
  */
@@ -41,6 +41,16 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
   /** Returns the rate at which the packets of one frame leave on a cluster with relays. */
   public int getRelayBytesPerSecond() {
     return framesPerSecond * BYTES_PER_FRAME;
+  }
+
+  /**
+   * Returns the factor by which a node with {@code spareCpu} from 0 to 1 shortens its rounds and
+   * exceeds this budget. A lower budget reflects costs that the process's CPU time does not show.
+   */
+  public double computeSpeedup(double spareCpu) {
+    return framesPerSecond < SEVERAL_PROCESSORS.framesPerSecond
+        ? 1
+        : Math.pow(RoundPlan.MAX_SPEEDUP, spareCpu);
   }
 
   double getRoundFramesPerSecond() {

@@ -26,6 +26,9 @@ public final class RoundPlan {
 
   private static final long NANOS_PER_ENTRY = 2_000_000;
 
+  /** See {@link FrameBudget#computeSpeedup}. */
+  static final int MAX_SPEEDUP = 8;
+
   /** Relay frames leave one by one, so that replies to reads pass between them. */
   private static final int FRAME_GAPS_PER_MIN_ROUND = 200;
 
@@ -168,13 +171,18 @@ public final class RoundPlan {
   }
 
   /** Returns the length of a round that sent {@code entryCount} entries directly. */
-  public long computeDirectRoundNanos(int entryCount, int peerCount) {
+  public long computeDirectRoundNanos(int entryCount, int peerCount, double speedup) {
     double frameNanos =
         FrameBudget.FRAMES_PER_DIRECT_PEER * peerCount * 1e9 / directFramesPerSecond;
     double nanos =
-        Math.max(frameNanos, (double) Math.min(SHORT_ROUND_NANOS, entryCount * NANOS_PER_ENTRY));
+        Math.max(
+                frameNanos,
+                (double) Math.min(SHORT_ROUND_NANOS, Math.max(1, entryCount) * NANOS_PER_ENTRY))
+            / speedup;
     // Powers of two keep the longer intervals on the boundaries of the shorter ones.
-    for (long roundNanos = NANOS_PER_ENTRY; roundNanos < SHORT_ROUND_NANOS; roundNanos *= 2) {
+    for (long roundNanos = NANOS_PER_ENTRY / MAX_SPEEDUP;
+        roundNanos < SHORT_ROUND_NANOS;
+        roundNanos *= 2) {
       if (nanos <= roundNanos) {
         return roundNanos;
       }

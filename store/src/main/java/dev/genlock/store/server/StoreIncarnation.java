@@ -13,6 +13,7 @@ import dev.genlock.store.file.MemoryRowFileIo;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.scheduling.Handoff;
+import dev.genlock.store.scheduling.SpareCpuMeter;
 import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.serving.JitWarmup;
 import dev.genlock.store.table.TableMemory;
@@ -97,6 +98,10 @@ final class StoreIncarnation implements AutoCloseable {
     layoutSaver = saver;
     loop.execute(
         () -> created.setLayoutSaver(onSaved -> saver.saveNow(() -> loop.execute(onSaved))));
+    if (settings.shardThreadCount() > 0) {
+      loop.execute(
+          () -> created.setSpareCpuMeter(SpareCpuMeter.createForThisProcess()::measureSpareCpu));
+    }
     loop.execute(() -> created.setImageListener(saver::savePositionSoon));
     CompletableFuture<Void> warmedUp =
         warmup == null

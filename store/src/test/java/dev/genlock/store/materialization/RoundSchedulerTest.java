@@ -24,7 +24,8 @@ class RoundSchedulerTest {
   private final List<Runnable> waitingWrites = new ArrayList<>();
   private final List<Integer> roundSizes = new ArrayList<>();
   private final RoundScheduler scheduler =
-      new RoundScheduler(loop, 100, () -> PLAN, loop::getNanoTime, () -> 0, this::runRound);
+      new RoundScheduler(
+          loop, 100, () -> PLAN, loop::getNanoTime, () -> 0, () -> 1, this::runRound);
 
   @AfterEach
   void close() {

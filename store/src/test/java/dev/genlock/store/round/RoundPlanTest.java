@@ -21,7 +21,7 @@ class RoundPlanTest {
         new RoundPlan(createImage(48, 21), getNodeId(0), FrameBudget.SEVERAL_PROCESSORS);
 
     assertThat(plan.leadsRelayedShard()).isFalse();
-    assertThat(plan.computeDirectRoundNanos(entryCount, peerCount))
+    assertThat(plan.computeDirectRoundNanos(entryCount, peerCount, 1))
         .isEqualTo(expectedMillis * 1_000_000L);
   }
 
