@@ -15,6 +15,15 @@ MUTATIONS = [
         ],
     ),
     Mutation(
+        "pinned-rows", [("ShardState", "pinCount.get() == 0", "true")], "store", "InPlaceApplyTest"
+    ),
+    Mutation(
+        "loops-follow-image",
+        [("ShardGroups", "answers.size() == members.size()", "answers.size() == 1")],
+        "simulator",
+        "ShardLoopTest",
+    ),
+    Mutation(
         "lease-check-order",
         [
             (

@@ -260,6 +260,11 @@ final class SimulatedStoreServer implements Server {
     return newestImage.get().epoch();
   }
 
+  /** Returns the epoch under which the newest process answers reads. */
+  long getServedEpoch() {
+    return Objects.requireNonNull(newestLease.get()).epoch();
+  }
+
   /** Returns the sum of a counter over all of the node's processes. */
   double getCount(String counterName) {
     return meters.counter(counterName).count();

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 abstract class SourceClusterFixture {
   static final int KEY_COUNT = 100;
   static final long CUT_NANOS = TimeUnit.HOURS.toNanos(1);
-  private static final String DEFINITIONS =
+  static final String DEFINITIONS =
       """
       entities: [{name: customer, key: id, type: int64}]
       sources:
@@ -44,6 +44,7 @@ abstract class SourceClusterFixture {
   SourceWriter writer;
   int registryNodeCount = 3;
   int replicationFactor = 3;
+  int shardLoopCount;
   VisibilitySettings visibility = VisibilitySettings.DEFAULT;
   Duration readTimeout = Duration.ofSeconds(1);
   Runnable runWhenStaged = () -> {};
@@ -75,7 +76,8 @@ abstract class SourceClusterFixture {
                 Duration.ofSeconds(30),
                 readTimeout,
                 FrameBudget.SEVERAL_PROCESSORS,
-                visibility),
+                visibility,
+                shardLoopCount),
             memoryLimitBytes);
     while (cluster.storeServers.size() < storeCount) {
       cluster.addStoreServer(cluster.registryAddresses.subList(0, knownRegistryCount));

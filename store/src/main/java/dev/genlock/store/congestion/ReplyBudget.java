@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A token bucket for the bytes of read replies, which has no limit until {@link LinkThrottle}
- * reduces it. The public methods are thread-safe, and the others belong to the protocol loop.
+ * reduces it. The public methods are thread-safe, and the others belong to the node loop.
  */
 public final class ReplyBudget {
   private static final long MAX_BURST_NANOS = 50_000_000L;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entity key whose events do not fit one chunk, and its summaries.
  *
- * <p>The protocol loop holds its write lock while it changes one event. A read loop never blocks
- * it: it reads optimistically, and discards what it has read if it overlapped.
+ * <p>The shard loop holds its write lock while it changes one event. A read loop never blocks it:
+ * it reads optimistically, and discards what it has read if it overlapped.
  */
 @SuppressWarnings("serial") // It is its own lock only to save a cache miss.
 final class LargeKey extends StampedLock {

@@ -12,8 +12,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Builds, repairs and evicts the summaries of all replicas on one protocol loop, in slices between
- * its other work.
+ * Builds, repairs and evicts the summaries of all replicas on one shard loop, in slices between its
+ * other work.
  */
 public final class SummaryMaintainer {
   /** About half a millisecond of work. */

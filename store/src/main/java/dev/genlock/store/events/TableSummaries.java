@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The summaries of one table, which are a cache: a key gets one when reads have scanned it
- * repeatedly, or at once if it is too large to scan. The protocol loop calls all methods but {@link
+ * repeatedly, or at once if it is too large to scan. The shard loop calls all methods but {@link
  * #requestSummary}.
  */
 final class TableSummaries {
@@ -206,7 +206,7 @@ final class TableSummaries {
     updateByteCount(summary);
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the protocol loop writes.
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the shard loop writes.
   private void removeSummary(KeySummary summary) {
     summary.key.summaries =
         Arrays.stream(summary.key.summaries)

@@ -1,8 +1,8 @@
 package dev.genlock.store.materialization;
 
 /**
- * Limits the share of a node's protocol loop that computes one kind of background rows. Applying
- * them takes each replica about half as long again, and is limited through this share.
+ * Limits the share of a node's shard loop that computes one kind of background rows. Applying them
+ * takes each replica about half as long again, and is limited through this share.
  *
  * <p>Credit accumulates while entries commit, so the rate does not depend on the commit latency.
  * The share starts low and grows while backfills continue: a small backfill then barely disturbs

@@ -6,9 +6,9 @@ import dev.genlock.transform.ViewTransform;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles transforms without blocking the protocol loop, which also renews the lease. */
+/** Compiles transforms without blocking the calling loop. */
 public interface TransformCompiler {
-  /** Calls {@code onDone} on the protocol loop, never inline, with the transform or the failure. */
+  /** Calls {@code onDone} on that loop, never inline, with the transform or the failure. */
   void compile(
       ViewGeneration view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone);
 }

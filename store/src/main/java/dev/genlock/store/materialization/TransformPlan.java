@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * The records that follow from one source row. Immutable, so a worker thread may use it.
  *
  * @param targets the row's own source generation, then the older ones that it feeds
- * @param maxInlineRowLength a longer source row may take more time than the protocol loop can spare
+ * @param maxInlineRowLength a longer source row may take more time than the shard loop can spare
  */
 record TransformPlan(List<Target> targets, int maxInlineRowLength) {
   private static final int MAX_INLINE_NANOS = 20_000;

@@ -182,7 +182,7 @@ final class WriteQueue {
   }
 
   /**
-   * Returns false if the next row of the first write is cheap enough for the protocol loop.
+   * Returns false if the next row of the first write is cheap enough for the shard loop.
    *
    * @param sourceId the result of {@link Write#findCostlySourceId}
    */

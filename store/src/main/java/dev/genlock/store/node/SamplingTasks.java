@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * Runs the sampling of one status request. A mass promotion asks for hundreds of tables, so they
- * are sampled in short tasks, between which the protocol loop commits writes and renews its lease.
+ * are sampled in short tasks, between which the shard loop commits writes.
  */
 final class SamplingTasks {
   private static final int MAX_SAMPLE_ROW_COUNT = 512;

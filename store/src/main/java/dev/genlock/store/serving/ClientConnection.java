@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * shard loops, and everything else to the node loop, which owns {@link #subscription}.
  */
 final class ClientConnection implements FrameHandler {
-  /** The limit on the cost of the requests that wait for the protocol loop or the registry. */
+  /** The limit on the cost of the requests that wait for a loop or the registry. */
   static final long MAX_QUEUED_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   static final int PAGE_COST_BYTES = 1 << 20;
@@ -137,8 +137,8 @@ final class ClientConnection implements FrameHandler {
   }
 
   /**
-   * Answers a subscriber without waking the protocol loop, whose progress a reader lease proves.
-   * The reply follows the update that it names.
+   * Answers a subscriber without waking the node loop, whose progress a reader lease proves. The
+   * reply follows the update that it names.
    */
   private boolean tryAnswerPing(long requestId) {
     long updateEpoch = subscription.updateEpoch;

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The cluster time of a recent read of each manifest of each deployment. It outlives the route that
- * was read, because it protects the deployment from deletion. Owned by the protocol loop.
+ * was read, because it protects the deployment from deletion. Owned by the node loop.
  */
 final class LastReadTimes {
   private final Map<String, Map<String, AtomicLong>> timesByDeployment = new HashMap<>();

@@ -20,7 +20,7 @@ public final class ProxiedConnection implements Connection {
     this.proxy = proxy;
   }
 
-  /** Must be called on the protocol loop. */
+  /** Must be called on the node loop. */
   public static void answerRequest(
       ClientService service, PeerLinks links, Roster.Reader proxy, byte[] frame) {
     FrameHandler handler = service.accept(new ProxiedConnection(service.loop, links, proxy));

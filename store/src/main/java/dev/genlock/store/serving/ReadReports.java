@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this node's subscribers have reported about their reads in about the last minute. It holds
- * only deployments and views of the image, which bounds its size. Owned by the protocol loop.
+ * only deployments and views of the image, which bounds its size. Owned by the node loop.
  */
 final class ReadReports {
   private static final long PERIOD_NANOS = 15_000_000_000L;

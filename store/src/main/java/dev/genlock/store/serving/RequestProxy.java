@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the requests of clients that cannot reach a primary on to it, over the peer links. The
- * primary checks and fences them like any other, and clients repeat what is lost. Protocol loop
- * only.
+ * primary checks and fences them like any other, and clients repeat what is lost. Node loop only.
  */
 public final class RequestProxy {
   /** The limit on the cost of the unanswered requests, which share connections with replication. */

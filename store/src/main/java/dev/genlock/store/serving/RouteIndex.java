@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the {@link ServingRoutes} equal to the image's readable routes, in time proportional to
  * each change. Only a change to a view that a route uses, such as a forced stop, visits all
- * deployments. Owned by the protocol loop.
+ * deployments. Owned by the node loop.
  */
 final class RouteIndex {
   private final IntObjectMap<View> views = new IntObjectHashMap<>();

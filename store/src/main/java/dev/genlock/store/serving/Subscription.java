@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** What one client connection has asked to be told about. Owned by the protocol loop. */
+/** What one client connection has asked to be told about. Owned by the node loop. */
 final class Subscription {
   /** The last state sent for each open route. */
   final Map<RouteKey, RouteState> routes = new LinkedHashMap<>();

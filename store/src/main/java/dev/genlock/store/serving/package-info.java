@@ -1,4 +1,7 @@
-/** Answers clients: reads on the read loops, and everything else on the protocol loop. */
+/**
+ * Answers clients: reads on the read loops, writes and scans on the shard loops, and the rest on
+ * the node loop.
+ */
 @NullMarked
 package dev.genlock.store.serving;
 

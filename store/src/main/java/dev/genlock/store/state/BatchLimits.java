@@ -1,8 +1,8 @@
 package dev.genlock.store.state;
 
 /**
- * How much work one step on the protocol loop may do. A batch ends with the first row, entry or
- * write that reaches its limit.
+ * How much work one step on the shard loop may do. A batch ends with the first row, entry or write
+ * that reaches its limit.
  *
  * @param writeBytes the source rows that one log entry takes from waiting writes
  * @param backfillBytes the source rows in one page of a backfill; a log entry takes several

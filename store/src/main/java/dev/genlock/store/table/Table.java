@@ -4,7 +4,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import java.util.random.RandomGenerator;
 
 /**
- * Read access to a map from keys to rows, for the protocol loop. {@code hash} must be the same in
+ * Read access to a map from keys to rows, for the shard loop. {@code hash} must be the same in
  * every call for one key.
  */
 public interface Table {

@@ -24,6 +24,15 @@ class BackfillPacerTest {
   }
 
   @Test
+  void spareCpuRaisesTheShareAtOnceAndOnlyWhileItLasts() {
+    pacer.setSpareCpu(1);
+    assertThat(measureShare(SECOND, MILLISECOND)).isBetween(0.7, 0.76);
+
+    pacer.setSpareCpu(0);
+    assertThat(measureShare(SECOND, MILLISECOND)).isLessThan(0.08);
+  }
+
+  @Test
   void slowCommitsDoNotLowerTheShare() {
     measureShare(10 * SECOND, MILLISECOND);
 

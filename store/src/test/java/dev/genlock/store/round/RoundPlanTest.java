@@ -26,6 +26,16 @@ class RoundPlanTest {
   }
 
   @Test
+  void spareCpuShortensRoundsOnlyWhereFramesAreCheap() {
+    FrameBudget budget = FrameBudget.SEVERAL_PROCESSORS;
+    RoundPlan plan = new RoundPlan(createImage(48, 21), getNodeId(0), budget);
+
+    assertThat(plan.computeDirectRoundNanos(8, 5, budget.computeSpeedup(1))).isEqualTo(1_000_000);
+    assertThat(budget.computeSpeedup(0)).isOne();
+    assertThat(FrameBudget.ONE_PROCESSOR.computeSpeedup(1)).isOne();
+  }
+
+  @Test
   void smallClusterSendsDirectly() {
     RoundPlan plan = new RoundPlan(createImage(9, 6), getNodeId(0), FrameBudget.ONE_PROCESSOR);
 

@@ -64,6 +64,25 @@ class InPlaceApplyTest {
   }
 
   @Test
+  void rowIsCopiedWhileAnotherLoopMayReadItAsPending() {
+    LogEntry entry = publishWrite(1);
+    state.pinRows();
+    state.apply(entry);
+
+    assertThat(memory.getUsedBytes()).isGreaterThan(initialBytes);
+  }
+
+  @Test
+  void readerOfASiblingMemoryAlsoProtectsTheRow() {
+    TableFactory.Reader siblingReader = memory.createSibling().registerReader();
+    siblingReader.enter();
+    state.apply(publishWrite(1));
+    siblingReader.exit();
+
+    assertThat(memory.getUsedBytes()).isGreaterThan(initialBytes);
+  }
+
+  @Test
   void rowIsCopiedIfAnotherEntryWasPublished() {
     publishWrite(1);
     state.apply(createWrite(2));
