@@ -152,7 +152,7 @@ final class ReadPlanner {
   void prefetchTables() {
     long sum = 0;
     for (int i = 0; i < lookupCount; i++) {
-      sum += shardStates[i].getCompleteViews().getVersion(viewIds[i]);
+      sum += shardStates[i].getCompleteViews().prefetchEntry(viewIds[i]);
     }
     for (int i = 0; i < lookupCount; i++) {
       sum += projectors[i].prefetchSteps();

@@ -15,7 +15,7 @@ import java.util.Arrays;
  */
 public final class LookupBatch {
   /** The most lookups of one {@link #findRecords} call. */
-  public static final int WINDOW_SIZE = 64;
+  public static final int WINDOW_SIZE = 256;
 
   private static final int CACHE_LINE_BYTES = 64;
 

@@ -96,6 +96,16 @@ public final class TableDirectory {
     return offset < 0 ? 0 : getField(current, offset + VERSION_INDEX);
   }
 
+  /**
+   * Loads the table's probable entry into the CPU cache. No branch depends on it, so the misses of
+   * several calls overlap. The result is meaningless, but the caller must use it. Thread-safe.
+   */
+  public long prefetchEntry(int tableId) {
+    long[] current = entries;
+    int offset = getHomeOffset(current, tableId);
+    return current[offset + KEY_INDEX] + current[offset + ROOT_INDEX];
+  }
+
   long[] getEntries() {
     return entries;
   }
@@ -103,8 +113,7 @@ public final class TableDirectory {
   /** Returns the offset of the table's entry, or else the complement of that of an empty one. */
   static int findEntry(long[] entries, int tableId) {
     int mask = getEntriesEnd(entries) - 1;
-    int hash = (tableId * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
-    for (int offset = hash & -ENTRY_LENGTH; ; offset = (offset + ENTRY_LENGTH) & mask) {
+    for (int offset = getHomeOffset(entries, tableId); ; offset = (offset + ENTRY_LENGTH) & mask) {
       long key = getField(entries, offset + KEY_INDEX);
       if (key == 0) {
         return ~offset;
@@ -112,6 +121,11 @@ public final class TableDirectory {
         return offset;
       }
     }
+  }
+
+  private static int getHomeOffset(long[] entries, int tableId) {
+    int shift = Integer.numberOfLeadingZeros(getEntriesEnd(entries) - 1);
+    return (tableId * 0x9E3779B9) >>> shift & -ENTRY_LENGTH;
   }
 
   static long getField(long[] entries, int index) {
