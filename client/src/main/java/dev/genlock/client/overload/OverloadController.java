@@ -51,7 +51,7 @@ public final class OverloadController {
     rate = new CubicRate(nowNanos);
     windowFullNanos = nowNanos;
     sheddingEndNanos = nowNanos - PACING_DURATION_NANOS;
-    hedgeDelay = new HedgeDelay(timeoutNanos);
+    hedgeDelay = new HedgeDelay(timeoutNanos, nowNanos);
     historyStartNanos = nowNanos - RATE_HISTORY_NANOS / 2;
   }
 
@@ -172,8 +172,8 @@ public final class OverloadController {
   }
 
   /** Records the round trip of a reply that a call used. */
-  public void recordReply(long roundTripNanos, int rowCount) {
-    hedgeDelay.recordRoundTrip(roundTripNanos - rowCount * NANOS_PER_ROW);
+  public void recordReply(long roundTripNanos, int rowCount, long nowNanos) {
+    hedgeDelay.recordRoundTrip(roundTripNanos - rowCount * NANOS_PER_ROW, nowNanos);
   }
 
   public long getHedgeDelayNanos(int rowCount) {
