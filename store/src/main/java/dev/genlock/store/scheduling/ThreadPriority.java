@@ -4,6 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -33,6 +37,8 @@ public final class ThreadPriority {
     READ_LOOP(-10, 0, -3, 100_000),
     PROTOCOL_LOOP(-10, 1_000_000, 0, 300_000),
     LOG_WRITER(-10, 100_000, 0, 100_000),
+    /** The JVM's thread that stops all others for a phase of a collection, and resumes them. */
+    SAFEPOINT(-10, 100_000, -3, 100_000),
     /** Work that no read waits for. */
     BACKGROUND(10, 0, 10, 0);
 
@@ -45,6 +51,8 @@ public final class ThreadPriority {
       this.timeSliceNanos = hasOneProcessor ? oneProcessorSliceNanos : timeSliceNanos;
     }
   }
+
+  private static final String SAFEPOINT_THREAD_NAME = "VM Thread";
 
   // The layout of struct sched_attr.
   private static final int ATTRIBUTES_SIZE = 48;
@@ -72,18 +80,41 @@ public final class ThreadPriority {
 
   /** Gives the calling thread the priority of {@code role}, as far as allowed. */
   public static void setPriority(Role role) {
-    if (CALL_NUMBER == 0 || trySetAttributes(role.nice, role.timeSliceNanos)) {
+    setPriority(0, Thread.currentThread().getName(), role);
+  }
+
+  /** Gives the JVM's safepoint thread its priority, because every loop waits for that thread. */
+  public static void setSafepointPriority() {
+    if (CALL_NUMBER == 0) {
+      return;
+    }
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (Files.readString(thread.resolve("comm")).strip().equals(SAFEPOINT_THREAD_NAME)) {
+          long threadId = Long.parseLong(thread.getFileName().toString());
+          setPriority(threadId, SAFEPOINT_THREAD_NAME, Role.SAFEPOINT);
+          return;
+        }
+      }
+    } catch (IOException e) {
+      LOG.info("cannot find thread {}: {}", SAFEPOINT_THREAD_NAME, e.toString());
+    }
+  }
+
+  /** {@code threadId} is the kernel's, or 0 for the calling thread. */
+  private static void setPriority(long threadId, String threadName, Role role) {
+    if (CALL_NUMBER == 0 || trySetAttributes(threadId, role.nice, role.timeSliceNanos)) {
       return;
     }
     LOG.info(
         "thread {} may not use nice value {}, so requests are slower while all CPUs are busy",
-        Thread.currentThread().getName(),
+        threadName,
         role.nice);
-    trySetAttributes(0, role.timeSliceNanos);
+    trySetAttributes(threadId, 0, role.timeSliceNanos);
   }
 
   /** Calls {@code sched_setattr}, for which older C libraries have no function. */
-  private static boolean trySetAttributes(int nice, long timeSliceNanos) {
+  private static boolean trySetAttributes(long threadId, int nice, long timeSliceNanos) {
     MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow("syscall");
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_SIZE, Long.BYTES);
@@ -91,7 +122,7 @@ public final class ThreadPriority {
       attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
       attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSliceNanos);
-      return (long) SYSCALL.invokeExact(function, CALL_NUMBER, 0L, attributes, 0L) == 0;
+      return (long) SYSCALL.invokeExact(function, CALL_NUMBER, threadId, attributes, 0L) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call sched_setattr", e);
     }

@@ -52,6 +52,7 @@ final class StoreIncarnation implements AutoCloseable {
   /** Opens the disk, binds the ports, and starts the recovery. */
   void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
+    ThreadPriority.setSafepointPriority();
     loop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.PROTOCOL_LOOP));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
