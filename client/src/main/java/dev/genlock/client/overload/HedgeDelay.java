@@ -5,8 +5,8 @@ package dev.genlock.client.overload;
  * 10 ms. Only the replies that a call used are sampled, so one slow node does not raise it, but
  * general congestion does.
  *
- * <p>A busy client's reads are late in batches. With a step for each read, the estimate would forget
- * one batch before the next, and hedge all of them. See journal/read-capacity.md.
+ * <p>A busy client's reads are late in batches. With a step for each read, the estimate would
+ * forget one batch before the next, and hedge all of them. See journal/read-capacity.md.
  */
 final class HedgeDelay {
   private static final long MIN_DELAY_NANOS = 3_000_000L;
@@ -32,7 +32,8 @@ final class HedgeDelay {
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
       hasRisenInInterval = false;
     }
-    // The steps balance when 1 interval in 17 has a sample above the estimate. A sample far below it
+    // The steps balance when 1 interval in 17 has a sample above the estimate. A sample far below
+    // it
     // takes a larger step, so that a client soon forgets a pause.
     if (roundTripNanos > percentileNanos && !hasRisenInInterval) {
       hasRisenInInterval = true;
