@@ -67,7 +67,7 @@ abstract class EventClusterFixture extends SourceClusterFixture {
     declareComplete();
   }
 
-  void declareComplete() {
+  private void declareComplete() {
     callAdmin(
         new AdminRequest.DeclareComplete(List.of("sales@1"), null, "test", Watermark.BEGINNING));
     runForMillis(3000);

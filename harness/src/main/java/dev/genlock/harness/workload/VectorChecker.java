@@ -22,7 +22,7 @@ public final class VectorChecker {
   private static final long CLOCK_TOLERANCE_MICROS = 1_000_000;
 
   private final long maxStalenessMicros;
-  private final @Nullable EventChecker eventChecker;
+  private final @Nullable AggregateChecker aggregateChecker;
   private double[] values = new double[0];
   private boolean[] valid = new boolean[0];
   private long[] firstVersions = new long[0];
@@ -62,7 +62,7 @@ public final class VectorChecker {
 
   public VectorChecker(Workload workload) {
     EventWorkload events = workload.findEvents();
-    eventChecker = events == null ? null : new EventChecker(events);
+    aggregateChecker = events == null ? null : new AggregateChecker(events);
     long boundSeconds = workload.getSpec().views().maxStalenessSeconds();
     maxStalenessMicros = boundSeconds == 0 ? Long.MAX_VALUE / 2 : boundSeconds * 1_000_000;
   }
@@ -166,13 +166,13 @@ public final class VectorChecker {
       }
       first += view.servedFeatureCount;
     }
-    int featureCount = first + (eventChecker == null ? 0 : eventChecker.getFeatureCount());
+    int featureCount = first + (aggregateChecker == null ? 0 : aggregateChecker.getFeatureCount());
     if (featureCount != batch.getFeatureCount()) {
       return describe("feature count", featureCount, batch.getFeatureCount());
     }
-    return eventChecker == null
+    return aggregateChecker == null
         ? null
-        : eventChecker.findDefect(request, vectorIndex, vector, first, values, valid, vectorOffset);
+        : aggregateChecker.findDefect(request, vectorIndex, vector::getStatus, first, values, valid, vectorOffset);
   }
 
   private boolean equalsFirstVector(ServedVector vector, int viewIndex, int start, int end) {

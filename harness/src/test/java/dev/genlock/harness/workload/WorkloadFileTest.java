@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadFileTest {
   @ParameterizedTest
-  @ValueSource(strings = {"dense", "sparse", "ranking", "small", "tiny"})
+  @ValueSource(strings = {"dense", "sparse", "ranking", "aggregates", "small", "tiny"})
   void bundledWorkloadsGenerateValidDefinitions(String name) {
     Workload workload = new Workload(WorkloadFile.readBundled(name + ".yaml"));
     assertThat(workload.getViews())

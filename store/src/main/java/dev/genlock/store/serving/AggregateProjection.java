@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.aggregate.ViewReader;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Computes the lookups of a {@link ReadPlanner} that read aggregate views. One loop uses it. */
 final class AggregateProjection {
   private static final long NO_TIME = Long.MIN_VALUE;
+
+  /** The removal of expired events lags by this. */
+  private static final long FENCE_MICROS = LeaseTimes.FENCE_NANOS / 1000;
 
   private final EventLoop loop;
   private final ReadPlanner planner;
@@ -56,6 +60,9 @@ final class AggregateProjection {
       return null;
     }
     ShardState shard = planner.shardStates[lookup];
+    if (readMicros < shard.getTimeMicros() - FENCE_MICROS) {
+      watermark = excludeExpiredEvents(watermark, getView(selection).source(), shard.getTimeMicros());
+    }
     ViewReader reader =
         reads.readRow(
             selection,
@@ -63,7 +70,7 @@ final class AggregateProjection {
             lookup,
             recordLength,
             shard.getLargeKeys(),
-            excludeExpiredEvents(watermark, selection, shard),
+            watermark,
             readMicros);
     if (reader == null && reads.lacksSummary()) {
       refusalsByLookup.put(lookup, describeLargeKey(getView(selection), request, lookup));
@@ -78,13 +85,9 @@ final class AggregateProjection {
   }
 
   /** After cluster time has stepped back, a window can reach events that have expired. */
-  private Watermark excludeExpiredEvents(
-      Watermark watermark, AggregateSelection selection, ShardState shard) {
-    long removalMicros = shard.getTimeMicros() - LeaseTimes.FENCE_NANOS / 1000;
-    if (removalMicros <= readMicros) {
-      return watermark;
-    }
-    long floorMicros = getView(selection).source().computeRetentionFloorMicros(removalMicros);
+  static Watermark excludeExpiredEvents(
+      Watermark watermark, SourceDefinition source, long shardMicros) {
+    long floorMicros = source.computeRetentionFloorMicros(shardMicros - FENCE_MICROS);
     return new Watermark(
         watermark.tableId(),
         Math.max(floorMicros, watermark.completeSinceMicros()),

@@ -1,5 +1,6 @@
 package dev.genlock.store.events;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.aggregate.ViewAggregator;
@@ -243,7 +244,7 @@ class AggregateReadsTest {
     for (int step = 0; rowCount.get() < 3000 && !reader.isDone(); step++) {
       putEvent(0, nowMicros, 7, step % 2 == 0 ? 20.0 : 30.0, "t");
       memory.reclaim();
-      Thread.yield();
+      LockSupport.parkNanos(1000);
     }
     isDone.set(true);
 

@@ -1,5 +1,6 @@
 package dev.genlock.harness.workload;
 
+import java.util.function.IntFunction;
 import static dev.genlock.harness.workload.EventWorkload.AGGREGATE_COUNT;
 import static dev.genlock.harness.workload.EventWorkload.LATE_AMOUNT;
 import static dev.genlock.harness.workload.EventWorkload.LATE_OFFSET;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * streamed events from the longest window, and computes the other features from them and from the
  * initial events. The first number must include every acknowledged event. One thread uses it.
  */
-final class EventChecker {
+final class AggregateChecker {
   private static final int COUNT_1H = 0;
   private static final int LATE_1H = 1;
   private static final int COUNT_7D = 7;
@@ -26,7 +27,7 @@ final class EventChecker {
   private final EventWorkload events;
   private final double[] expected = new double[AGGREGATE_COUNT];
 
-  EventChecker(EventWorkload events) {
+  AggregateChecker(EventWorkload events) {
     this.events = events;
   }
 
@@ -35,13 +36,13 @@ final class EventChecker {
   }
 
   /**
-   * Returns what is wrong with the features of {@code vector} from the index {@code first} on, or
+   * Returns what is wrong with the features of a vector from the index {@code first} on, or
    * null. {@code values} and {@code valid} hold the vector at {@code vectorOffset}.
    */
   @Nullable String findDefect(
       VectorChecker.Request request,
       int vectorIndex,
-      ServedVector vector,
+      IntFunction<FeatureStatus> getStatus,
       int first,
       double[] values,
       boolean[] valid,
@@ -54,14 +55,14 @@ final class EventChecker {
           grouping, key, request.getMinEventCount(vectorIndex, grouping), values, start);
       for (int feature = 0; feature < AGGREGATE_COUNT; feature++) {
         if (Double.isNaN(expected[feature])
-            ? vector.getStatus(first + feature) != FeatureStatus.NULL
+            ? getStatus.apply(first + feature) != FeatureStatus.NULL
             : !valid[start + feature] || values[start + feature] != expected[feature]) {
           return "%s_orders, key %d: feature %d is %s; expected %s, but got %s"
               .formatted(
                   entity.name(),
                   key,
                   feature,
-                  vector.getStatus(first + feature),
+                  getStatus.apply(first + feature),
                   Arrays.toString(expected),
                   Arrays.toString(Arrays.copyOfRange(values, start, start + AGGREGATE_COUNT)));
         }
