@@ -13,9 +13,6 @@ public final class SummaryWriter {
   private final GroupInputs newInputs;
   private final int accumulatorCount;
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-  private long loadSum;
-
   public SummaryWriter(ViewAggregator view) {
     this.view = view;
     groups = view.groups;
@@ -58,7 +55,6 @@ public final class SummaryWriter {
    */
   public boolean tryReplace(
       ViewSummary summary, EventRows.@Nullable Row oldRow, EventRows.@Nullable Row newRow) {
-    loadSum = summary.prefetch(true);
     if ((oldRow != null && !oldInputs.trySelect(oldRow))
         || (newRow != null && !newInputs.trySelect(newRow))) {
       return false;

@@ -81,9 +81,6 @@ public final class ViewReader {
   private long validUntilMicros = Long.MIN_VALUE;
   private int length;
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-  private long loadSum;
-
   public ViewReader(ViewAggregator view, BitSet selectedFeatures) {
     this.view = view;
     inputs = EventInputs.createForStoredRows(view, selectedFeatures);
@@ -242,7 +239,6 @@ public final class ViewReader {
 
   /** Computes the row from {@code summary}, which belongs to a compilation of the same view. */
   public Outcome readSummary(ViewSummary summary) {
-    loadSum = summary.prefetch(false);
     beginRow();
     int previous = -1;
     for (int index = 0; index < completeCount; index++) {

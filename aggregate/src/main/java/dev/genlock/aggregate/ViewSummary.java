@@ -39,8 +39,17 @@ public final class ViewSummary {
     return byteCount;
   }
 
-  /** See {@link Summary#prefetch}. */
-  long prefetch(boolean isWrite) {
+  /** Loads what {@link #prefetch} needs to find the tiles. */
+  public long prefetchHeaders() {
+    long sum = 0;
+    for (Summary summary : summaries) {
+      sum += summary.rowCount + summary.words.length;
+    }
+    return sum;
+  }
+
+  /** See {@link Summary#prefetch}. Only the writing thread may pass true. */
+  public long prefetch(boolean isWrite) {
     long sum = 0;
     for (Summary summary : summaries) {
       sum += isWrite ? summary.prefetchNewestTile() : summary.prefetch();

@@ -1,5 +1,7 @@
 package dev.genlock.benchmarks;
 
+import dev.genlock.store.table.KeyPrefetcher;
+import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.aggregate.ViewAggregator;
 import dev.genlock.aggregate.ViewReader;
 import dev.genlock.core.definition.DefinitionLookup;
@@ -53,6 +55,8 @@ public final class EventTableBenchmark implements AutoCloseable {
   private final SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
   private final AggregateReads reads = new AggregateReads();
   private final LookupBatch lookups = new LookupBatch();
+  private final KeyPrefetcher rowPrefetcher = memory.createPrefetcher();
+  private final LargeKeyPrefetcher prefetcher = new LargeKeyPrefetcher();
   private final byte[] keys = new byte[LOOKUPS_PER_BATCH * Long.BYTES];
   private final RowWriter row = new RowWriter(RowLayout.of(view.source()));
   private final SplittableRandom random = new SplittableRandom(1);
@@ -133,13 +137,7 @@ public final class EventTableBenchmark implements AutoCloseable {
         memory.getUsedBytes(), (double) memory.getUsedBytes() / (double) totalCount, loadedBytes);
     summarizeKeys();
     measureNanos("read", this::readBatch);
-    measureNanos(
-        "write",
-        () -> {
-          for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
-            putEvent(random.nextInt(keyCount), NOW_MICROS + eventCount - totalCount);
-          }
-        });
+    measureNanos("write", () -> writeBatch(totalCount));
   }
 
   /** Reads until every large key has asked for its summary. */
@@ -175,6 +173,23 @@ public final class EventTableBenchmark implements AutoCloseable {
     table.put(0, eventKey, 0, eventKey.length, row.getBuffer(), 0, length);
   }
 
+  /** Prefetches as a replica does when it applies an entry. */
+  private void writeBatch(long loadedCount) {
+    for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
+      long key = random.nextInt(keyCount);
+      LittleEndian.putLong(keys, index * Long.BYTES, key);
+      rowPrefetcher.addKey(table, KeyHash.computeInt64(key));
+    }
+    rowPrefetcher.flush();
+    for (int offset = 0; offset < keys.length; offset += Long.BYTES) {
+      prefetcher.addEvent(table, KeyHash.compute(keys, offset, Long.BYTES), keys, offset, Long.BYTES);
+    }
+    prefetcher.flushWrites(rowPrefetcher);
+    for (int offset = 0; offset < keys.length; offset += Long.BYTES) {
+      putEvent(LittleEndian.getLong(keys, offset), NOW_MICROS + eventCount - loadedCount);
+    }
+  }
+
   private void readBatch() {
     for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
       long key = random.nextInt(keyCount);
@@ -182,6 +197,11 @@ public final class EventTableBenchmark implements AutoCloseable {
       lookups.setLookup(index, directory, 1, 1, KeyHash.computeInt64(key));
     }
     lookups.findRecords(0, LOOKUPS_PER_BATCH);
+    for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
+      int length = lookups.findRow(index, keys, index * Long.BYTES, Long.BYTES);
+      prefetcher.addLookup(lookups, index, length, largeKeys);
+    }
+    prefetcher.flushReads();
     for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
       int length = lookups.findRow(index, keys, index * Long.BYTES, Long.BYTES);
       ViewReader reader =

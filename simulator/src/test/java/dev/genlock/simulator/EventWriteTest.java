@@ -53,7 +53,7 @@ class EventWriteTest extends EventClusterFixture {
   @Test
   void retractionThatPrecedesItsEventHoldsInAllGroupings() {
     Sale sale = new Sale(1, "a", nowMicros, 7, 5.0);
-    byte[] delayedEvent = sales.encodeRows(List.of(sale.toRow()), nowMicros - 1000);
+    byte[] delayedEvent = sales.encodeRows(List.of(sale.toRow()), sales.reserveCreatedTimes(1));
     writeRows(List.of(sale.toRetraction()));
 
     awaitResult(sales.writeBlockAsync(delayedEvent, createPushMode()));

@@ -36,7 +36,7 @@ public final class EventTable implements SourceTable {
   private final SourceTable entityKeys;
   private final SourceTable chunks;
   private final TableFactory memory;
-  private final LargeKeyIndex largeKeys;
+  final LargeKeyIndex largeKeys;
   private final EventScans scans;
   private final ChunkReader reader = new ChunkReader();
   private final ChunkWriter writer = new ChunkWriter();

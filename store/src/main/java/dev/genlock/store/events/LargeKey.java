@@ -1,5 +1,6 @@
 package dev.genlock.store.events;
 
+import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.table.SourceTable;
@@ -62,6 +63,12 @@ final class LargeKey extends StampedLock {
 
   private static Chunk toChunk(Map.Entry<EventIdentity, Long> entry) {
     return new Chunk(entry.getKey(), entry.getKey().timeMicros, entry.getValue());
+  }
+
+  void prefetchNewestChunk(KeyPrefetcher prefetcher) {
+    if (newestChunk != null) {
+      prefetcher.addKey(chunks, KeyHash.computeInt64(newestChunk.id));
+    }
   }
 
   void addChunk(EventIdentity floor, long chunkId) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * whose high half tells the users of that index apart.
  */
 public final class LargeKeyIndex {
-  private static final int REFERENCE_SIZE = ChunkReader.HEADER_SIZE + Long.BYTES;
+  static final int REFERENCE_SIZE = ChunkReader.HEADER_SIZE + Long.BYTES;
 
   private final ArrayDeque<Integer> freeIndexes = new ArrayDeque<>(0);
   private volatile AtomicReferenceArray<@Nullable LargeKey> keys = new AtomicReferenceArray<>(0);
@@ -50,8 +50,16 @@ public final class LargeKeyIndex {
 
   /** Returns the key of a reference, or null if it was removed since. Thread-safe. */
   @Nullable LargeKey findKey(ChunkReader reference) {
-    long handle = LittleEndian.getLong(reference.chunk, ChunkReader.HEADER_SIZE);
-    LargeKey key = keys.get((int) handle);
-    return key != null && key.handle == handle ? key : null;
+    LargeKey key = findCandidate(reference.chunk);
+    return key != null && key.handle == getHandle(reference.chunk) ? key : null;
+  }
+
+  /** Like {@link #findKey}, but may return a later user of the index. */
+  @Nullable LargeKey findCandidate(byte[] reference) {
+    return keys.get((int) getHandle(reference));
+  }
+
+  private static long getHandle(byte[] reference) {
+    return LittleEndian.getLong(reference, ChunkReader.HEADER_SIZE);
   }
 }

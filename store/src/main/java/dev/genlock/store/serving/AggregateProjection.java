@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.aggregate.ViewReader;
 import dev.genlock.core.definition.ViewDefinition;
@@ -28,9 +29,11 @@ final class AggregateProjection {
   private final EventLoop loop;
   private final ReadPlanner planner;
   private final AggregateReads reads = new AggregateReads();
+  private final LargeKeyPrefetcher prefetcher = new LargeKeyPrefetcher();
   private final TreeMap<Integer, String> refusalsByLookup = new TreeMap<>();
   private @Nullable Lease lease;
   private long readMicros;
+  private boolean isUsed;
 
   AggregateProjection(EventLoop loop, ReadPlanner planner) {
     this.loop = loop;
@@ -46,10 +49,32 @@ final class AggregateProjection {
     }
   }
 
+  /** Prefetches the large keys among the lookups in a range whose records have been found. */
+  void prefetchLargeKeys(byte[] request, int firstLookup, int lookupEnd) {
+    for (int lookup = firstLookup; lookup < lookupEnd; lookup++) {
+      if (planner.projectors[lookup].findAggregateSelection() != null) {
+        int keyOffset = planner.keyOffsets[lookup];
+        int keyLength = LittleEndian.getUnsignedShort(request, keyOffset - Short.BYTES);
+        prefetcher.addLookup(
+            planner.lookups,
+            lookup,
+            planner.lookups.findRow(lookup, request, keyOffset, keyLength),
+            planner.shardStates[lookup].getLargeKeys());
+      }
+    }
+    prefetcher.flushReads();
+  }
+
+  /** Returns whether this loop has read an aggregate, so that plain views pay for no prefetch. */
+  boolean isUsed() {
+    return isUsed;
+  }
+
   /** Returns the reader that holds the lookup's row, or null if the read must be retried. */
   @Nullable ViewReader readRow(byte[] request, int lookup, int recordLength) {
     Lease batchLease = Objects.requireNonNull(lease);
     if (readMicros == NO_TIME) {
+      isUsed = true;
       readMicros = batchLease.getClusterTimeMicros(loop.getNanoTime());
     }
     AggregateSelection selection =

@@ -164,6 +164,9 @@ final class ReadExecutor {
         if (lookup >= touchedEnd) {
           touchedEnd = Math.min(lookup + LookupBatch.WINDOW_SIZE, planner.lookupCount);
           planner.lookups.findRecords(lookup, touchedEnd);
+          if (aggregates.isUsed()) {
+            aggregates.prefetchLargeKeys(buffer, lookup, touchedEnd);
+          }
         }
         reserveOutput(position + Integer.BYTES);
         int length = projectRow(buffer, lookup, position + Integer.BYTES);

@@ -1,5 +1,8 @@
 package dev.genlock.store.state;
 
+import dev.genlock.store.events.LargeKeyPrefetcher;
+import dev.genlock.store.events.EventTable;
+import org.jspecify.annotations.Nullable;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.table.SourceTable;
@@ -20,6 +23,7 @@ final class RowLoader {
 
   private final boolean[] unshared = new boolean[WINDOW_ROWS];
   private final ShardState state;
+  private @Nullable LargeKeyPrefetcher largeKeys;
   private int count;
 
   RowLoader(ShardState state) {
@@ -75,6 +79,9 @@ final class RowLoader {
       state.getPrefetcher().addKey(destinations[i], hashes[i]);
     }
     state.getPrefetcher().flush();
+    if (!state.getLargeKeys().isEmpty()) {
+      prefetchLargeKeys(bytes, windowRowCount);
+    }
     for (int i = 0; i < windowRowCount; i++) {
       SourceTable rows = destinations[i];
       long byteCount = rows.getByteCount();
@@ -89,5 +96,17 @@ final class RowLoader {
       }
       state.addByteCount(rows.getByteCount() - byteCount);
     }
+  }
+
+  private void prefetchLargeKeys(byte[] bytes, int windowRowCount) {
+    if (largeKeys == null) {
+      largeKeys = new LargeKeyPrefetcher();
+    }
+    for (int i = 0; i < windowRowCount; i++) {
+      if (destinations[i] instanceof EventTable events) {
+        largeKeys.addEvent(events, hashes[i], bytes, keyOffsets[i], keyLengths[i]);
+      }
+    }
+    largeKeys.flushWrites(state.getPrefetcher());
   }
 }
