@@ -84,4 +84,46 @@ MUTATIONS = [
             )
         ],
     ),
+    Mutation(
+        "event-pending-key",
+        [("PendingKeys", "rows.computeEntityKeyHash()", "rows.computeKeyHash()")],
+        "store",
+        "EventPendingKeysTest",
+    ),
+    Mutation(
+        "event-overlapping-write",
+        [("AggregateReads", "if (key.validate(stamp))", "if (true)")],
+        "store",
+        "AggregateReadsTest",
+    ),
+    Mutation(
+        "event-write-during-build",
+        [("TableSummaries", "if (identity.compareTo(summary.start) < 0)", "if (false)")],
+        "store",
+        "AggregateReadsTest",
+    ),
+    Mutation(
+        "event-incomplete-window",
+        [("ViewReader", "if (startMicros[column] < completeSinceMicros)", "if (false)")],
+        "store",
+        "AggregateReadsTest",
+    ),
+    Mutation(
+        "event-erased-id-replay",
+        [("RowFilter", "if (erased != null)", "if (false)")],
+        "simulator",
+        "EventCrossingTest",
+    ),
+    Mutation(
+        "event-erased-id-sweep",
+        [("Sweeper", "isErasure && !source.otherEntities().isEmpty()", "false")],
+        "simulator",
+        "EventCrossingTest",
+    ),
+    Mutation(
+        "event-ties-before-fan-out",
+        [("SourceWriter", "&& !splitter.hasCopies()", "")],
+        "simulator",
+        "EventWriteTest",
+    ),
 ]

@@ -18,27 +18,22 @@
  * expression, NaN or an input out of range gives {@code TRANSFORM_ERROR} while its event is in the
  * window.
  *
- * <p>The caller evaluates expressions and filters, decides {@code STALE} and {@code INCOMPLETE},
- * and converts the result to the feature's declared type.
+ * <p>{@link dev.genlock.aggregate.ViewAggregator} compiles a view into such aggregates. The caller
+ * chooses among the versions of an event, and decides {@code STALE}.
  *
  * <h2>In a store</h2>
  *
  * <ol>
- *   <li>Implement {@link dev.genlock.aggregate.EventCursor} over a key's sorted events. The store
- *       chooses among the versions of an event, and drops duplicates.
- *   <li>Read a small key with the read loop's own {@link dev.genlock.aggregate.WindowScan} and
- *       {@link dev.genlock.aggregate.AggregateResult}.
- *   <li>For a large key, build a {@link dev.genlock.aggregate.Summary} for each accumulator: call
- *       {@code discardBefore}, insert the events from newest to oldest, and add the rollups. A
- *       summary lives on the Java heap, and is never stored or replicated.
- *   <li>For each write, call {@code discardBefore}, retract the version that lost, and insert the
- *       one that won. While {@code needsRepair} holds, call {@code repair} between other work.
- *   <li>Read loops call {@code prefetch} on all the summaries of a request, and then {@code read},
- *       without a lock. On {@code BUSY} the read waits for the writing thread, as for a pending
- *       key. On {@code DISCARDED} the clock has stepped back too far for the summary.
- *   <li>To roll events up, add them to the {@link dev.genlock.aggregate.TileState} of their tile,
- *       store its bytes, remove the events, and call {@code restartRepair}. Do not retract them.
+ *   <li>Implement {@link dev.genlock.aggregate.EventRows} over a key's sorted events.
+ *   <li>Each read loop has its own {@link dev.genlock.aggregate.ViewReader}, which computes the row
+ *       of a reply from those events or from a {@link dev.genlock.aggregate.ViewSummary}.
+ *   <li>One thread builds the summaries of large keys with a {@link
+ *       dev.genlock.aggregate.SummaryWriter}, gives them each change, and repairs them between
+ *       other work. A summary lives on the Java heap, and is never stored or replicated.
  * </ol>
+ *
+ * No store writes a {@link dev.genlock.aggregate.TileState} yet, so a window must fit in the
+ * retention.
  *
  * <h2>In training</h2>
  *

@@ -1,7 +1,5 @@
 package dev.genlock.benchmarks;
 
-import dev.genlock.store.table.KeyPrefetcher;
-import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.aggregate.ViewAggregator;
 import dev.genlock.aggregate.ViewReader;
 import dev.genlock.core.definition.DefinitionLookup;
@@ -17,7 +15,9 @@ import dev.genlock.core.row.RowWriter;
 import dev.genlock.store.events.AggregateReads;
 import dev.genlock.store.events.EventTable;
 import dev.genlock.store.events.LargeKeyIndex;
+import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.store.events.SummaryMaintainer;
+import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableMemory;
@@ -182,7 +182,8 @@ public final class EventTableBenchmark implements AutoCloseable {
     }
     rowPrefetcher.flush();
     for (int offset = 0; offset < keys.length; offset += Long.BYTES) {
-      prefetcher.addEvent(table, KeyHash.compute(keys, offset, Long.BYTES), keys, offset, Long.BYTES);
+      prefetcher.addEvent(
+          table, KeyHash.compute(keys, offset, Long.BYTES), keys, offset, Long.BYTES);
     }
     prefetcher.flushWrites(rowPrefetcher);
     for (int offset = 0; offset < keys.length; offset += Long.BYTES) {

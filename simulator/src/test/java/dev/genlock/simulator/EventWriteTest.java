@@ -64,7 +64,8 @@ class EventWriteTest extends EventClusterFixture {
 
   @Test
   void repetitionCompletesAWriteThatReachedOnlyOneGrouping() {
-    byte[] block = sales.encodeRows(List.of(new Sale(1, "a", nowMicros, 7, 5.0).toRow()), nowMicros);
+    byte[] block =
+        sales.encodeRows(List.of(new Sale(1, "a", nowMicros, 7, 5.0).toRow()), nowMicros);
     writeToFirstGrouping(block);
     assertThat(readValues(byShop, Map.of("shop_id", "a"))).containsExactly(0.0);
 
@@ -134,7 +135,13 @@ class EventWriteTest extends EventClusterFixture {
     row.next();
     RowBlockWriter block = new RowBlockWriter();
     block.append(
-        row.getTableId(), key, 0, key.length, row.getBuffer(), row.getRowOffset(), row.getRowLength());
+        row.getTableId(),
+        key,
+        0,
+        key.length,
+        row.getBuffer(),
+        row.getRowOffset(),
+        row.getRowLength());
     writeToFirstGrouping(block.toByteArray());
   }
 

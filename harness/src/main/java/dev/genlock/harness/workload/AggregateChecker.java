@@ -1,6 +1,5 @@
 package dev.genlock.harness.workload;
 
-import java.util.function.IntFunction;
 import static dev.genlock.harness.workload.EventWorkload.AGGREGATE_COUNT;
 import static dev.genlock.harness.workload.EventWorkload.LATE_AMOUNT;
 import static dev.genlock.harness.workload.EventWorkload.LATE_OFFSET;
@@ -10,6 +9,7 @@ import static dev.genlock.harness.workload.EventWorkload.RECENT_COUNT;
 
 import dev.genlock.core.row.FeatureStatus;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +36,8 @@ final class AggregateChecker {
   }
 
   /**
-   * Returns what is wrong with the features of a vector from the index {@code first} on, or
-   * null. {@code values} and {@code valid} hold the vector at {@code vectorOffset}.
+   * Returns what is wrong with the features of a vector from the index {@code first} on, or null.
+   * {@code values} and {@code valid} hold the vector at {@code vectorOffset}.
    */
   @Nullable String findDefect(
       VectorChecker.Request request,

@@ -172,7 +172,8 @@ public final class VectorChecker {
     }
     return aggregateChecker == null
         ? null
-        : aggregateChecker.findDefect(request, vectorIndex, vector::getStatus, first, values, valid, vectorOffset);
+        : aggregateChecker.findDefect(
+            request, vectorIndex, vector::getStatus, first, values, valid, vectorOffset);
   }
 
   private boolean equalsFirstVector(ServedVector vector, int viewIndex, int start, int end) {

@@ -1,8 +1,8 @@
 package dev.genlock.store.events;
 
-import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
+import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.SourceTable;
 import dev.genlock.transform.ViewTransform;
 import java.util.Map;

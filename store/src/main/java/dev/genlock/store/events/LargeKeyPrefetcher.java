@@ -7,9 +7,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the objects of up to {@link LookupBatch#WINDOW_SIZE} large keys into the CPU cache, ahead of
- * their reads or writes. Like a {@link LookupBatch}, it follows each reference for all keys before
- * the next, so that the cache misses overlap. One thread uses it.
+ * Loads the objects of up to {@link LookupBatch#WINDOW_SIZE} large keys into the CPU cache, ahead
+ * of their reads or writes. Like a {@link LookupBatch}, it follows each reference for all keys
+ * before the next, so that the cache misses overlap. One thread uses it.
  */
 public final class LargeKeyPrefetcher {
   /** Each write of a key changes all its summaries, but most keys have only one. */

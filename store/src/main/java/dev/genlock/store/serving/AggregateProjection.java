@@ -1,8 +1,7 @@
 package dev.genlock.store.serving;
 
-import dev.genlock.store.events.LargeKeyPrefetcher;
-import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.aggregate.ViewReader;
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.LeaseTimes;
@@ -11,6 +10,7 @@ import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.events.AggregateReads;
+import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.transform.ViewProjector.AggregateSelection;
@@ -86,7 +86,8 @@ final class AggregateProjection {
     }
     ShardState shard = planner.shardStates[lookup];
     if (readMicros < shard.getTimeMicros() - FENCE_MICROS) {
-      watermark = excludeExpiredEvents(watermark, getView(selection).source(), shard.getTimeMicros());
+      watermark =
+          excludeExpiredEvents(watermark, getView(selection).source(), shard.getTimeMicros());
     }
     ViewReader reader =
         reads.readRow(

@@ -1,11 +1,11 @@
 package dev.genlock.store.state;
 
-import dev.genlock.store.events.LargeKeyPrefetcher;
-import dev.genlock.store.events.EventTable;
-import org.jspecify.annotations.Nullable;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.store.events.EventTable;
+import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.store.table.SourceTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts row blocks into a shard's tables, where an empty row removes its key. It works in windows
