@@ -88,7 +88,7 @@ record ClusterShape(
         batchBytes,
         replacementDelay,
         readTimeout,
-        FrameBudget.SEVERAL_PROCESSORS,
+        FrameBudget.LARGEST,
         VisibilitySettings.DEFAULT);
   }
 
@@ -100,7 +100,7 @@ record ClusterShape(
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
     boolean hasRelays = random.nextInt(3) == 0;
     FrameBudget budget =
-        random.nextInt(4) == 0 ? FrameBudget.ONE_PROCESSOR : FrameBudget.SEVERAL_PROCESSORS;
+        random.nextInt(4) == 0 ? FrameBudget.SMALLEST : FrameBudget.LARGEST;
     return new ClusterShape(
         random.nextInt(6) == 0 ? 5 : 3,
         replicationFactor + random.nextInt(replicationFactor == 3 ? 3 : 2) + (hasRelays ? 3 : 0),

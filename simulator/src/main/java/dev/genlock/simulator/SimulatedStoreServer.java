@@ -20,6 +20,7 @@ import dev.genlock.store.lease.Lease;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.state.BatchLimits;
@@ -58,6 +59,8 @@ final class SimulatedStoreServer implements Server {
   private static final long MAX_WORKER_NANOS = 20_000_000;
   static final long DEPARTURE_TIMEOUT_NANOS = 500_000_000;
   private static final long RESTART_DELAY_NANOS = 100_000_000;
+
+  private Consumer<FrameBudget> setFrameBudget = _ -> {};
 
   /** Compiled transforms are immutable, so all simulations share them. */
   private static final Map<ViewDefinition, ViewTransform> TRANSFORMS = new ConcurrentHashMap<>();
@@ -198,6 +201,7 @@ final class SimulatedStoreServer implements Server {
           if (process.isRunning()) {
             newestImage = node::getImage;
             newestLease = node::getLease;
+            setFrameBudget = node::setFrameBudget;
             announceStop =
                 onLeft ->
                     loop.execute(
@@ -266,6 +270,10 @@ final class SimulatedStoreServer implements Server {
   }
 
   /** Returns the sum of a counter over all of the node's processes. */
+  void setFrameBudget(FrameBudget budget) {
+    setFrameBudget.accept(budget);
+  }
+
   double getCount(String counterName) {
     return meters.counter(counterName).count();
   }

@@ -66,7 +66,7 @@ final class CachedClusterFixture implements AutoCloseable {
                 32 << 10,
                 Duration.ofSeconds(30),
                 Duration.ofSeconds(1),
-                FrameBudget.ONE_PROCESSOR,
+                FrameBudget.SMALLEST,
                 VisibilitySettings.DEFAULT));
     operator = cluster.startCaller("operator", _ -> {}).client();
     runForMillis(5000);

@@ -3,7 +3,10 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.simulator.CachedClusterFixture.Measurement;
+import dev.genlock.store.round.FrameBudget;
 import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -13,6 +16,25 @@ class FrameBudgetTest {
   static IntStream listStoreCounts() {
     return Arrays.stream(System.getProperty("storeCounts", "12,48").split(","))
         .mapToInt(Integer::parseInt);
+  }
+
+  /** With 12 nodes, the smallest budget uses relays and the largest does not. */
+  @Test
+  void writesContinueWhileNodesChangeTheirBudgetsOneByOne() {
+    try (CachedClusterFixture fixture = new CachedClusterFixture(12)) {
+      for (FrameBudget budget : List.of(FrameBudget.LARGEST, FrameBudget.SMALLEST)) {
+        for (int index = 0; index < 12; index++) {
+          SimulatedStoreServer server = fixture.cluster.storeServers.get(index);
+          fixture.scheduler.schedule(index * 150_000_000L, () -> server.setFrameBudget(budget));
+        }
+        assertThat(fixture.measureWrites(1600, 2, 2).p99WriteMillis()).isLessThan(1000);
+
+        long framesPerSecond = fixture.measureWrites(1600, 2, 1).maxFramesPerSecond();
+        assertThat(framesPerSecond)
+            .isBetween(budget.framesPerSecond() / 10L, (long) budget.framesPerSecond());
+      }
+      assertThat(fixture.failedIds).isEmpty();
+    }
   }
 
   @ParameterizedTest

@@ -33,7 +33,7 @@ class ImportRetransmissionTest {
           64,
           Duration.ofSeconds(30),
           Duration.ofSeconds(1),
-          FrameBudget.SEVERAL_PROCESSORS,
+          FrameBudget.LARGEST,
           new VisibilitySettings(0, 0, TimeUnit.MILLISECONDS.toNanos(255)));
 
   private final List<String> sentIds = new ArrayList<>();

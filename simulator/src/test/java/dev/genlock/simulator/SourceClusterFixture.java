@@ -75,7 +75,7 @@ abstract class SourceClusterFixture {
                 1024,
                 Duration.ofSeconds(30),
                 readTimeout,
-                FrameBudget.SEVERAL_PROCESSORS,
+                FrameBudget.LARGEST,
                 visibility,
                 shardLoopCount),
             memoryLimitBytes);

@@ -30,6 +30,7 @@ import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.RoundTrip;
 import dev.genlock.store.scheduling.SpareCpuMeter;
+import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.serving.ProxiedConnection;
 import dev.genlock.store.serving.RequestProxy;
@@ -184,6 +185,16 @@ public final class StoreNode {
   /** Returns the memory of all tables. Thread-safe. */
   public long getTableBytes() {
     return memory.getUsedBytes();
+  }
+
+  /** Thread-safe. */
+  public void setFrameBudget(FrameBudget budget) {
+    host.loop.execute(() -> links.setBudget(budget));
+  }
+
+  /** Thread-safe. */
+  public FrameBudget getFrameBudget() {
+    return links.getBudget();
   }
 
   public ClientService getClientService() {

@@ -26,7 +26,7 @@ public record StoreNodeSettings(
     VisibilitySettings visibility,
     NodeCapabilities capabilities) {
 
-  /** Uses the frame budget and the capabilities of this process. */
+  /** Uses the initial frame budget and the capabilities of this process. */
   public StoreNodeSettings(
       String nodeId,
       String zone,
@@ -43,7 +43,7 @@ public record StoreNodeSettings(
         registryAddresses,
         memoryLimitBytes,
         batchLimits,
-        FrameBudget.selectForThisProcess(),
+        FrameBudget.select(Runtime.getRuntime().availableProcessors(), 0),
         VisibilitySettings.DEFAULT,
         NodeCapabilities.OF_THIS_PROCESS);
   }

@@ -27,8 +27,8 @@ final class FrameSender {
   private final EventLoop loop;
   private final Output output;
   private final Supplier<RoundPlan> currentPlan;
-  private final long nanosPerFrame;
-  private final long burstNanos;
+  private long nanosPerFrame;
+  private long burstNanos;
   private final Map<String, Link> links = new HashMap<>();
   private final SequencedSet<Link> unbudgetedLinks = new LinkedHashSet<>();
   private final SequencedSet<Link> promptLinks = new LinkedHashSet<>();
@@ -53,8 +53,7 @@ final class FrameSender {
     this.loop = loop;
     this.output = output;
     this.currentPlan = currentPlan;
-    nanosPerFrame = (long) (1e9 / (SUSTAINED_SHARE * budget.framesPerSecond()));
-    burstNanos = ((long) (BURST_SHARE * budget.framesPerSecond() - 1)) * nanosPerFrame;
+    setBudget(budget);
     refilledNanos = loop.getNanoTime();
     gapEndNanos = refilledNanos;
   }
@@ -62,6 +61,11 @@ final class FrameSender {
   /** Makes later frames count less by this factor. */
   void setSpeedup(double newSpeedup) {
     speedup = newSpeedup;
+  }
+
+  void setBudget(FrameBudget budget) {
+    nanosPerFrame = (long) (1e9 / (SUSTAINED_SHARE * budget.framesPerSecond()));
+    burstNanos = ((long) (BURST_SHARE * budget.framesPerSecond() - 1)) * nanosPerFrame;
   }
 
   /** Sends at the end of this loop pass, or as soon as the budget allows. */

@@ -30,7 +30,7 @@ public final class PeerLinks {
 
   private final EventLoop loop;
   private final RegistrySession session;
-  private final FrameBudget budget;
+  private volatile FrameBudget budget;
   private final Listener listener;
   private final PeerConnections connections;
   private final FrameSender sender;
@@ -88,6 +88,19 @@ public final class PeerLinks {
     if (deltas.stream().anyMatch(delta -> !delta.nodes().isEmpty() || !delta.rosters().isEmpty())) {
       plan = new RoundPlan(image, session.getSelf().nodeId(), budget);
     }
+  }
+
+  public void setBudget(FrameBudget newBudget) {
+    budget = newBudget;
+    sender.setBudget(newBudget);
+    if (session.getImage().epoch() > 0) {
+      plan = new RoundPlan(session.getImage(), session.getSelf().nodeId(), newBudget);
+    }
+  }
+
+  /** Thread-safe. */
+  public FrameBudget getBudget() {
+    return budget;
   }
 
   /** Returns up to {@code count} live nodes that follow {@code selfId} in the ring of ids. */

@@ -11,7 +11,7 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
   /** A primary sends each peer an append and a commit, and answers those of the peer's shards. */
   static final int FRAMES_PER_DIRECT_PEER = 4;
 
-  /** Gives 50 MB/s with one processor. */
+  /** Gives 50 MB/s with the smallest budget. */
   private static final int BYTES_PER_FRAME = 125_000;
 
   /** The rest is for probes, queries and joiners. */
@@ -22,14 +22,33 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
 
   private static final long MAX_DIRECT_ROUND_NANOS = 100_000_000;
 
-  /** For a node whose frames take their CPU time from its reads. */
-  public static final FrameBudget ONE_PROCESSOR = create(400);
+  /** The share of a node's processors that the packets of its frames may take. */
+  private static final double PACKET_CPU_SHARE = 0.1;
 
-  /** For a node whose protocol loop can run beside its reads. */
-  public static final FrameBudget SEVERAL_PROCESSORS = create(5_000);
+  /** A node receives a frame for each that it sends, and every second one is acknowledged alone. */
+  private static final int PACKETS_PER_FRAME = 3;
 
-  public static FrameBudget selectForThisProcess() {
-    return Runtime.getRuntime().availableProcessors() == 1 ? ONE_PROCESSOR : SEVERAL_PROCESSORS;
+  /** An allowance for the system call of a packet, which counts as the node's own CPU time. */
+  private static final double OWN_PACKET_NANOS = 5_000;
+
+  public static final FrameBudget SMALLEST = create(400);
+  public static final FrameBudget LARGEST = create(5_000);
+
+  /**
+   * Returns the budget of a machine on which a packet takes {@code packetNanos} of CPU outside the
+   * node's process. It is one of a few steps, so that like machines have the same plan. With one
+   * processor every frame delays reads, whatever it costs.
+   */
+  public static FrameBudget select(int processorCount, double packetNanos) {
+    if (processorCount == 1) {
+      return SMALLEST;
+    }
+    double frameNanos = PACKETS_PER_FRAME * (OWN_PACKET_NANOS + Math.max(0, packetNanos));
+    double affordableCount = PACKET_CPU_SHARE * processorCount * 1e9 / frameNanos;
+    int multiple = (int) Math.max(1, affordableCount / SMALLEST.framesPerSecond);
+    return affordableCount >= LARGEST.framesPerSecond
+        ? LARGEST
+        : create(SMALLEST.framesPerSecond * Integer.highestOneBit(multiple));
   }
 
   private static FrameBudget create(int framesPerSecond) {
@@ -48,7 +67,7 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
    * exceeds this budget. A lower budget reflects costs that the process's CPU time does not show.
    */
   public double computeSpeedup(double spareCpu) {
-    return framesPerSecond < SEVERAL_PROCESSORS.framesPerSecond
+    return framesPerSecond < LARGEST.framesPerSecond
         ? 1
         : Math.pow(RoundPlan.MAX_SPEEDUP, spareCpu);
   }

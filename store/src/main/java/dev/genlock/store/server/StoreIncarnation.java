@@ -42,6 +42,7 @@ final class StoreIncarnation implements AutoCloseable {
   private final List<RowFileDirectory> archives = new CopyOnWriteArrayList<>();
   private volatile @Nullable StoreNode node;
   private @Nullable LayoutSaver layoutSaver;
+  private volatile @Nullable PacketCostMeter packetCost;
 
   StoreIncarnation(@Nullable NodeCredentials credentials) {
     network = new NettyNetwork(credentials);
@@ -90,6 +91,7 @@ final class StoreIncarnation implements AutoCloseable {
         readLoops,
         created::acceptClient);
     node = created;
+    packetCost = new PacketCostMeter(created::setFrameBudget);
     NodeCredentials.useClusterTime(
         settings.credentials(), () -> getClusterTimeMicros(created.getLease()));
     RegistryPosition savedPosition = storage.readRegistryPosition();
@@ -183,6 +185,16 @@ final class StoreIncarnation implements AutoCloseable {
     return current == null ? 0 : current.getLease().epoch();
   }
 
+  double getPacketCostSeconds() {
+    PacketCostMeter meter = packetCost;
+    return meter == null ? 0 : meter.getCostNanos() / 1e9;
+  }
+
+  int getFramesPerSecond() {
+    StoreNode current = node;
+    return current == null ? 0 : current.getFrameBudget().framesPerSecond();
+  }
+
   long getTableBytes() {
     StoreNode current = node;
     return current == null ? 0 : current.getTableBytes();
@@ -209,6 +221,9 @@ final class StoreIncarnation implements AutoCloseable {
   @Override
   public void close() {
     node = null;
+    if (packetCost != null) {
+      packetCost.close();
+    }
     network.close();
     workers.close();
     if (layoutSaver != null) {

@@ -50,6 +50,8 @@ public final class StoreServer implements AutoCloseable {
     server.registerGauge("lease.remaining.seconds", node -> node.getLeaseRemainingNanos() / 1e9);
     server.registerGauge("epoch", StoreIncarnation::getEpoch);
     server.registerGauge("table.bytes", StoreIncarnation::getTableBytes);
+    server.registerGauge("packet.cost.seconds", StoreIncarnation::getPacketCostSeconds);
+    server.registerGauge("frame.budget", StoreIncarnation::getFramesPerSecond);
     server.registerGauge("disk.bytes", StoreIncarnation::getDiskBytes);
     server.registerGauge("memory.limit.bytes", _ -> settings.node().memoryLimitBytes());
     server.supervisor.start(server::runOnce);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class RoundSchedulerTest {
   private static final RoundPlan PLAN =
-      new RoundPlan(ClusterImage.EMPTY, "a", FrameBudget.SEVERAL_PROCESSORS);
+      new RoundPlan(ClusterImage.EMPTY, "a", FrameBudget.LARGEST);
 
   private final NettyNetwork network = new NettyNetwork();
   private final EventLoop loop = network.createLoop("test");

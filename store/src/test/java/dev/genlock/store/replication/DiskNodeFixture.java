@@ -58,7 +58,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
             this,
             network,
             session,
-            FrameBudget.SEVERAL_PROCESSORS,
+            FrameBudget.LARGEST,
             new SimpleMeterRegistry(),
             (_, _) -> {});
     replicas =

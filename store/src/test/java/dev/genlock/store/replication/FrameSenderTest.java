@@ -14,14 +14,14 @@ import org.junit.jupiter.api.Test;
 class FrameSenderTest {
   private static final long MILLIS = 1_000_000;
   private static final RoundPlan PLAN =
-      new RoundPlan(ClusterImage.EMPTY, "self", FrameBudget.ONE_PROCESSOR);
+      new RoundPlan(ClusterImage.EMPTY, "self", FrameBudget.SMALLEST);
 
   private final TestLoop loop = new TestLoop();
   private final List<SentFrame> frames = new ArrayList<>();
   private final FrameSender sender =
       new FrameSender(
           loop,
-          FrameBudget.ONE_PROCESSOR,
+          FrameBudget.SMALLEST,
           () -> PLAN,
           (nodeId, messages) -> {
             frames.add(new SentFrame(loop.getNanoTime() / MILLIS, nodeId, messages.size()));

@@ -33,7 +33,7 @@ class RelayRouterTest {
   private final List<String> frameSenderIds = new ArrayList<>();
   private final List<String> frameReceiverIds = new ArrayList<>();
   private final Set<Roster.Reader> acknowledgers = new HashSet<>();
-  private final RoundPlan primaryPlan = new RoundPlan(IMAGE, PRIMARY_ID, FrameBudget.ONE_PROCESSOR);
+  private final RoundPlan primaryPlan = new RoundPlan(IMAGE, PRIMARY_ID, FrameBudget.SMALLEST);
   private final List<String> relayIds = primaryPlan.listRelayIds(2);
   private BiPredicate<String, String> isCut = (_, _) -> false;
   private long lastAckMillis;
@@ -126,9 +126,9 @@ class RelayRouterTest {
 
     Node(String nodeId) {
       process = new Roster.Reader(nodeId, 1);
-      RoundPlan plan = new RoundPlan(IMAGE, nodeId, FrameBudget.ONE_PROCESSOR);
+      RoundPlan plan = new RoundPlan(IMAGE, nodeId, FrameBudget.SMALLEST);
       FrameSender sender =
-          new FrameSender(loop, FrameBudget.ONE_PROCESSOR, () -> plan, this::sendFrame);
+          new FrameSender(loop, FrameBudget.SMALLEST, () -> plan, this::sendFrame);
       router =
           new RelayRouter(
               loop,

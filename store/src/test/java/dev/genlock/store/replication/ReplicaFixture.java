@@ -99,7 +99,7 @@ final class ReplicaFixture implements AutoCloseable {
             loop,
             network,
             session,
-            FrameBudget.SEVERAL_PROCESSORS,
+            FrameBudget.LARGEST,
             new SimpleMeterRegistry(),
             (_, _) -> {});
     ReplicaContext context =

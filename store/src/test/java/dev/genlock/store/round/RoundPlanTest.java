@@ -18,7 +18,7 @@ class RoundPlanTest {
   @CsvSource({"1, 2, 2", "2, 2, 4", "3, 2, 8", "8, 5, 8", "8, 23, 24", "8, 47, 48"})
   void directRoundsGrowWithTheirEntriesAndPeers(int entryCount, int peerCount, int expectedMillis) {
     RoundPlan plan =
-        new RoundPlan(createImage(48, 21), getNodeId(0), FrameBudget.SEVERAL_PROCESSORS);
+        new RoundPlan(createImage(48, 21), getNodeId(0), FrameBudget.LARGEST);
 
     assertThat(plan.leadsRelayedShard()).isFalse();
     assertThat(plan.computeDirectRoundNanos(entryCount, peerCount, 1))
@@ -27,17 +27,17 @@ class RoundPlanTest {
 
   @Test
   void spareCpuShortensRoundsOnlyWhereFramesAreCheap() {
-    FrameBudget budget = FrameBudget.SEVERAL_PROCESSORS;
+    FrameBudget budget = FrameBudget.LARGEST;
     RoundPlan plan = new RoundPlan(createImage(48, 21), getNodeId(0), budget);
 
     assertThat(plan.computeDirectRoundNanos(8, 5, budget.computeSpeedup(1))).isEqualTo(1_000_000);
     assertThat(budget.computeSpeedup(0)).isOne();
-    assertThat(FrameBudget.ONE_PROCESSOR.computeSpeedup(1)).isOne();
+    assertThat(FrameBudget.SMALLEST.computeSpeedup(1)).isOne();
   }
 
   @Test
   void smallClusterSendsDirectly() {
-    RoundPlan plan = new RoundPlan(createImage(9, 6), getNodeId(0), FrameBudget.ONE_PROCESSOR);
+    RoundPlan plan = new RoundPlan(createImage(9, 6), getNodeId(0), FrameBudget.SMALLEST);
 
     assertThat(plan.findGroupIndex(0, getNodeId(8))).isEqualTo(RelayGroups.NO_GROUP);
   }
@@ -48,7 +48,7 @@ class RoundPlanTest {
     ClusterImage image = createImage(nodeCount, shardCount);
     Map<String, Set<Long>> phasesByRelayId = new HashMap<>();
     for (int shardId = 0; shardId < shardCount; shardId++) {
-      RoundPlan plan = new RoundPlan(image, getNodeId(shardId), FrameBudget.ONE_PROCESSOR);
+      RoundPlan plan = new RoundPlan(image, getNodeId(shardId), FrameBudget.SMALLEST);
       Set<String> relayIds = new HashSet<>();
       for (String cacheId : image.rosters().get(shardId).target().caches()) {
         relayIds.add(plan.listRelayIds(plan.findGroupIndex(shardId, cacheId)).getFirst());
@@ -68,7 +68,7 @@ class RoundPlanTest {
   @Test
   void groupsKeepToAZone() {
     ClusterImage image = createImage(81, 27);
-    RoundPlan plan = new RoundPlan(image, getNodeId(0), FrameBudget.ONE_PROCESSOR);
+    RoundPlan plan = new RoundPlan(image, getNodeId(0), FrameBudget.SMALLEST);
 
     for (String cacheId : image.rosters().get(0).target().caches()) {
       assertThat(plan.listRelayIds(plan.findGroupIndex(0, cacheId)))
