@@ -90,12 +90,12 @@ public final class DistributedBench {
                 runner,
                 rates,
                 startNanos,
-                rollouts == null ? Disturbances.NONE : rollouts,
+                rollouts,
                 runs);
       }
       if (createPeer != null) {
         try (Target peer = createPeer.apply(network)) {
-          runRates(spec, createRunner.apply(peer), rates, startNanos, Disturbances.NONE, peerRuns);
+          runRates(spec, createRunner.apply(peer), rates, startNanos, null, peerRuns);
         }
       }
     }
@@ -122,7 +122,7 @@ public final class DistributedBench {
       LoadRunner runner,
       List<Double> rates,
       long firstStartNanos,
-      Disturbances disturbances,
+      @Nullable RolloutDriver rollouts,
       List<RunRecord> runs) {
     WorkloadSpec.Measurement measurement = spec.measurement();
     long startNanos = firstStartNanos;
@@ -133,7 +133,7 @@ public final class DistributedBench {
               measurement.warmupSeconds(),
               measurement.durationSeconds(),
               measurement.windowSeconds());
-      runs.add(runner.run(rate, schedule, false, disturbances));
+      runs.add(rollouts == null ? runner.runWithoutProgress(rate, schedule) : runner.run(rate, schedule, false, rollouts));
       startNanos =
           schedule.getWindowEndNanos(schedule.getWindowCount())
               + spec.reads().toTimeout().toNanos();

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The clients of one load process on one target, and the runs that they make. */
@@ -47,11 +48,12 @@ final class LoadRunner {
     this.progress = progress;
     WorkloadSpec spec = workload.getSpec();
     SplittableRandom random = new SplittableRandom(spec.seed() * 1_000_003 + share.index());
-    AcknowledgedVersions versions =
-        new AcknowledgedVersions(workload, target.promisesReadAfterWrite());
     int cpuCount = Runtime.getRuntime().availableProcessors();
     int writeClientCount = StreamSampler.hasStreams(workload) ? spec.writes().clientCount() : 0;
-    for (int[] clients : share.assignWriteClients(writeClientCount, Math.ceilDiv(cpuCount, 4))) {
+    List<int[]> writeClients = share.assignWriteClients(writeClientCount, Math.ceilDiv(cpuCount, 4));
+    AcknowledgedVersions versions =
+        new AcknowledgedVersions(workload, target.promisesReadAfterWrite() && !writeClients.isEmpty());
+    for (int[] clients : writeClients) {
       EventLoop loop = network.createLoop("bench-write-" + writeLoads.size());
       writeLoads.add(
           new WriteLoad(workload, target, loop, clients.length, versions, random.split()));
@@ -124,10 +126,7 @@ final class LoadRunner {
     storeCpuSamples.forEach(sample -> sample.cancel(false));
     readers.forEach(PoissonDriver::stop);
     writers.forEach(PoissonDriver::stop);
-    CallStatistics writes = new CallStatistics();
-    for (int index = 1; index <= lastIndex; index++) {
-      writes.add(PoissonDriver.collectWindow(writers, index));
-    }
+    CallStatistics writes = CallStatistics.sum(collectWindows(writers, 1, lastIndex));
     if (lastIndex < schedule.getWindowCount()) {
       // The unfinished window is not reported, but its wrong answers count.
       readWindows.getFirst().add(PoissonDriver.collectWindow(readers, lastIndex + 1));
@@ -143,6 +142,39 @@ final class LoadRunner {
         counters,
         events.takeEvents(originNanos),
         events.takeNotices(originNanos));
+  }
+
+  /**
+   * Like {@link #run} without disturbances, but collects the windows only at the end. The workers of
+   * a machine would otherwise all do that at the start of each window, and delay its reads.
+   */
+  RunRecord runWithoutProgress(double vectorsPerSecond, RunSchedule schedule) {
+    // The first sample loads classes, which must not happen in a measured window.
+    sampleCounters();
+    List<PoissonDriver> readers = startReads(schedule, vectorsPerSecond);
+    List<PoissonDriver> writers = startWrites(schedule);
+    long originNanos = schedule.getWindowEndNanos(0);
+    RunSchedule.sleepUntil(originNanos);
+    RunRecord.Counters first = sampleCounters();
+    RunSchedule.sleepUntil(originNanos + schedule.durationNanos());
+    RunRecord.Counters last = sampleCounters();
+    RunSchedule.sleepUntil(System.nanoTime() + workload.getSpec().reads().toTimeout().toNanos() / 2);
+    return new RunRecord(
+        vectorsPerSecond,
+        schedule.durationNanos() / 1e9,
+        collectWindows(readers, 0, schedule.getWindowCount()),
+        List.of(),
+        CallStatistics.sum(collectWindows(writers, 1, schedule.getWindowCount())),
+        last.subtract(first),
+        events.takeEvents(originNanos),
+        events.takeNotices(originNanos));
+  }
+
+  private static List<CallStatistics> collectWindows(
+      List<PoissonDriver> drivers, int firstIndex, int lastIndex) {
+    return IntStream.rangeClosed(firstIndex, lastIndex)
+        .mapToObj(index -> PoissonDriver.collectWindow(drivers, index))
+        .toList();
   }
 
   List<PoissonDriver> startReads(RunSchedule schedule, double vectorsPerSecond) {

@@ -22,7 +22,10 @@ import org.HdrHistogram.Histogram;
  */
 public final class CallStatistics {
   private static final long MAX_LATENCY_MICROS = 120_000_000;
-  private static final int SIGNIFICANT_DIGITS = 3;
+
+  /** Percentiles are rounded up by at most 0.8%, and a window takes about 400 bytes in a file. */
+  private static final int SIGNIFICANT_DIGITS = 2;
+
   private static final int MAX_EXAMPLE_COUNT = 5;
 
   private final Histogram latencyMicros = new Histogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
