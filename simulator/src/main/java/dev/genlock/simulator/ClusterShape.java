@@ -99,8 +99,7 @@ record ClusterShape(
   static ClusterShape draw(RandomGenerator random, long seed) {
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
     boolean hasRelays = random.nextInt(3) == 0;
-    FrameBudget budget =
-        random.nextInt(4) == 0 ? FrameBudget.SMALLEST : FrameBudget.LARGEST;
+    FrameBudget budget = random.nextInt(4) == 0 ? FrameBudget.SMALLEST : FrameBudget.LARGEST;
     return new ClusterShape(
         random.nextInt(6) == 0 ? 5 : 3,
         replicationFactor + random.nextInt(replicationFactor == 3 ? 3 : 2) + (hasRelays ? 3 : 0),

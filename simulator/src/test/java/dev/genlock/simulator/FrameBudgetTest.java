@@ -6,8 +6,8 @@ import dev.genlock.simulator.CachedClusterFixture.Measurement;
 import dev.genlock.store.round.FrameBudget;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

@@ -84,14 +84,7 @@ public final class DistributedBench {
         if (rollouts != null) {
           rollouts.start();
         }
-        startNanos =
-            runRates(
-                spec,
-                runner,
-                rates,
-                startNanos,
-                rollouts,
-                runs);
+        startNanos = runRates(spec, runner, rates, startNanos, rollouts, runs);
       }
       if (createPeer != null) {
         try (Target peer = createPeer.apply(network)) {
@@ -133,7 +126,10 @@ public final class DistributedBench {
               measurement.warmupSeconds(),
               measurement.durationSeconds(),
               measurement.windowSeconds());
-      runs.add(rollouts == null ? runner.runWithoutProgress(rate, schedule) : runner.run(rate, schedule, false, rollouts));
+      runs.add(
+          rollouts == null
+              ? runner.runWithoutProgress(rate, schedule)
+              : runner.run(rate, schedule, false, rollouts));
       startNanos =
           schedule.getWindowEndNanos(schedule.getWindowCount())
               + spec.reads().toTimeout().toNanos();

@@ -50,9 +50,11 @@ final class LoadRunner {
     SplittableRandom random = new SplittableRandom(spec.seed() * 1_000_003 + share.index());
     int cpuCount = Runtime.getRuntime().availableProcessors();
     int writeClientCount = StreamSampler.hasStreams(workload) ? spec.writes().clientCount() : 0;
-    List<int[]> writeClients = share.assignWriteClients(writeClientCount, Math.ceilDiv(cpuCount, 4));
+    List<int[]> writeClients =
+        share.assignWriteClients(writeClientCount, Math.ceilDiv(cpuCount, 4));
     AcknowledgedVersions versions =
-        new AcknowledgedVersions(workload, target.promisesReadAfterWrite() && !writeClients.isEmpty());
+        new AcknowledgedVersions(
+            workload, target.promisesReadAfterWrite() && !writeClients.isEmpty());
     for (int[] clients : writeClients) {
       EventLoop loop = network.createLoop("bench-write-" + writeLoads.size());
       writeLoads.add(
@@ -145,8 +147,8 @@ final class LoadRunner {
   }
 
   /**
-   * Like {@link #run} without disturbances, but collects the windows only at the end. The workers of
-   * a machine would otherwise all do that at the start of each window, and delay its reads.
+   * Like {@link #run} without disturbances, but collects the windows only at the end. The workers
+   * of a machine would otherwise all do that at the start of each window, and delay its reads.
    */
   RunRecord runWithoutProgress(double vectorsPerSecond, RunSchedule schedule) {
     // The first sample loads classes, which must not happen in a measured window.
@@ -158,7 +160,8 @@ final class LoadRunner {
     RunRecord.Counters first = sampleCounters();
     RunSchedule.sleepUntil(originNanos + schedule.durationNanos());
     RunRecord.Counters last = sampleCounters();
-    RunSchedule.sleepUntil(System.nanoTime() + workload.getSpec().reads().toTimeout().toNanos() / 2);
+    RunSchedule.sleepUntil(
+        System.nanoTime() + workload.getSpec().reads().toTimeout().toNanos() / 2);
     return new RunRecord(
         vectorsPerSecond,
         schedule.durationNanos() / 1e9,

@@ -30,7 +30,10 @@ public final class PacketCostModel {
     budget = FrameBudget.select(processorCount, 0);
   }
 
-  /** Adds one of equally long intervals, in which other programs and the kernel used {@code cpuNanos}. */
+  /**
+   * Adds one of equally long intervals, in which other programs and the kernel used {@code
+   * cpuNanos}.
+   */
   public void recordInterval(double packetCount, double cpuNanos) {
     if (intervalCount++ > 0) {
       double packetDifference = packetCount - lastPacketCount;
@@ -46,7 +49,9 @@ public final class PacketCostModel {
     }
   }
 
-  /** Keeps the budget while any cost between the bounds selects it, so that it does not oscillate. */
+  /**
+   * Keeps the budget while any cost between the bounds selects it, so that it does not oscillate.
+   */
   private void updateBudget() {
     double residualSum = Math.max(0, cpuSquareSum - productSum * productSum / packetSquareSum);
     double marginNanos =

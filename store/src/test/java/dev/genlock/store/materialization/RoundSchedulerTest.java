@@ -16,8 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class RoundSchedulerTest {
-  private static final RoundPlan PLAN =
-      new RoundPlan(ClusterImage.EMPTY, "a", FrameBudget.LARGEST);
+  private static final RoundPlan PLAN = new RoundPlan(ClusterImage.EMPTY, "a", FrameBudget.LARGEST);
 
   private final NettyNetwork network = new NettyNetwork();
   private final EventLoop loop = network.createLoop("test");

@@ -55,12 +55,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
     RegistrySession session = ReplicaFixture.createUnstartedSession(this, NODE_ID);
     PeerLinks links =
         new PeerLinks(
-            this,
-            network,
-            session,
-            FrameBudget.LARGEST,
-            new SimpleMeterRegistry(),
-            (_, _) -> {});
+            this, network, session, FrameBudget.LARGEST, new SimpleMeterRegistry(), (_, _) -> {});
     replicas =
         new ReplicaSet(
             new ReplicaContext(

@@ -127,8 +127,7 @@ class RelayRouterTest {
     Node(String nodeId) {
       process = new Roster.Reader(nodeId, 1);
       RoundPlan plan = new RoundPlan(IMAGE, nodeId, FrameBudget.SMALLEST);
-      FrameSender sender =
-          new FrameSender(loop, FrameBudget.SMALLEST, () -> plan, this::sendFrame);
+      FrameSender sender = new FrameSender(loop, FrameBudget.SMALLEST, () -> plan, this::sendFrame);
       router =
           new RelayRouter(
               loop,

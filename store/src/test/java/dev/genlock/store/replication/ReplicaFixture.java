@@ -96,12 +96,7 @@ final class ReplicaFixture implements AutoCloseable {
     MeterRegistry meters = new SimpleMeterRegistry();
     links =
         new PeerLinks(
-            loop,
-            network,
-            session,
-            FrameBudget.LARGEST,
-            new SimpleMeterRegistry(),
-            (_, _) -> {});
+            loop, network, session, FrameBudget.LARGEST, new SimpleMeterRegistry(), (_, _) -> {});
     ReplicaContext context =
         new ReplicaContext(
             loop,

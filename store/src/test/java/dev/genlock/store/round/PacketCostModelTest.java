@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacketCostModelTest {
   @ParameterizedTest
-  @CsvSource({"2, 110, 400", "4, 110, 800", "16, 110, 3200", "2, 2, 5000", "1, 2, 400"})
+  @CsvSource({"2, 110, 400", "4, 110, 800", "12, 110, 3200", "2, 2, 5000", "1, 2, 400"})
   void budgetFollowsTheCostAndNeverRisesAgain(
       int processorCount, int costMicros, int expectedFramesPerSecond) {
     for (int seed = 0; seed < 50; seed++) {

@@ -17,8 +17,7 @@ class RoundPlanTest {
   @ParameterizedTest
   @CsvSource({"1, 2, 2", "2, 2, 4", "3, 2, 8", "8, 5, 8", "8, 23, 24", "8, 47, 48"})
   void directRoundsGrowWithTheirEntriesAndPeers(int entryCount, int peerCount, int expectedMillis) {
-    RoundPlan plan =
-        new RoundPlan(createImage(48, 21), getNodeId(0), FrameBudget.LARGEST);
+    RoundPlan plan = new RoundPlan(createImage(48, 21), getNodeId(0), FrameBudget.LARGEST);
 
     assertThat(plan.leadsRelayedShard()).isFalse();
     assertThat(plan.computeDirectRoundNanos(entryCount, peerCount, 1))
