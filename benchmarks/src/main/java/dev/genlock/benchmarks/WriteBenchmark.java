@@ -41,6 +41,7 @@ public final class WriteBenchmark {
   private static final int BULK_CALL_ROW_COUNT = 4000;
   private static final int BULK_CALLS_IN_FLIGHT = 8;
   private static final int PACED_CALL_ROW_COUNT = 100;
+  private static final int PROBE_ROWS_PER_SECOND = 20_000;
   private static final int CHECKED_BATCH_SIZE = 1000;
   private static final long PHASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -146,20 +147,30 @@ public final class WriteBenchmark {
         (getStoreCpuNanos() - startCpuNanos) / 1e3 / rowCount);
   }
 
-  /** Calls arrive in a Poisson process, and count from their scheduled times. */
   private void measureLatency(int rowsPerSecond) {
+    long startCpuNanos = getStoreCpuNanos();
+    Histogram latencies = writeAtRate(rowsPerSecond, completeAfter(PHASE_NANOS));
+    printLine(
+        "%d rows/s: write %s, %.2f store CPUs",
+        rowsPerSecond,
+        formatLatencies(latencies),
+        (double) (getStoreCpuNanos() - startCpuNanos) / PHASE_NANOS);
+  }
+
+  /**
+   * Returns the latencies of calls that arrive in a Poisson process, from their scheduled times.
+   */
+  private Histogram writeAtRate(int rowsPerSecond, CompletableFuture<Void> end) {
     Histogram latencies = new ConcurrentHistogram(2);
     double meanGapNanos = 1e9 * CLIENT_COUNT * PACED_CALL_ROW_COUNT / rowsPerSecond;
-    long startCpuNanos = getStoreCpuNanos();
-    long startNanos = System.nanoTime();
     runClients(
         clientIndex -> {
           SplittableRandom random = new SplittableRandom();
           List<CompletableFuture<Void>> calls = new ArrayList<>();
-          for (long nanos = 0;
-              nanos < PHASE_NANOS;
+          for (long nanos = System.nanoTime();
+              !end.isDone();
               nanos += (long) (random.nextExponential() * meanGapNanos)) {
-            long dueNanos = startNanos + nanos;
+            long dueNanos = nanos;
             while (dueNanos - System.nanoTime() > 0) {
               LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
@@ -169,35 +180,36 @@ public final class WriteBenchmark {
           }
           calls.forEach(CompletableFuture::join);
         });
-    printLine(
-        "%d rows/s: write %s, %.2f store CPUs",
-        rowsPerSecond,
-        formatLatencies(latencies),
-        (double) (getStoreCpuNanos() - startCpuNanos) / PHASE_NANOS);
+    return latencies;
   }
 
   private void measureBackfill() {
     FeatureReader reader = clients.getLast().openViewReader("order_view", generation);
-    Histogram idleLatencies =
-        probeReads(
-            reader,
-            CompletableFuture.runAsync(
-                () -> {}, CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)));
+    printLine("before the backfill: %s", probeLatencies(reader, completeAfter(PHASE_NANOS / 2)));
     expectedSuffix = "/" + ++generation;
-    long startCpuNanos = getStoreCpuNanos();
     long startNanos = System.nanoTime();
     admin.applyDefinitions(DEFINITIONS.formatted("note + '" + expectedSuffix + "'"));
-    Histogram latencies =
-        probeReads(
+    String latencies =
+        probeLatencies(
             reader,
             CompletableFuture.runAsync(
                 () -> admin.waitUntilReady(List.of("order_view@" + generation), _ -> {})));
-    printLine(
-        "backfill: %.1f s, %.1f s of store CPU; read %s; before it %s",
-        (System.nanoTime() - startNanos) / 1e9,
-        (getStoreCpuNanos() - startCpuNanos) / 1e9,
-        formatLatencies(latencies),
-        formatLatencies(idleLatencies));
+    printLine("backfill: %.1f s; %s", (System.nanoTime() - startNanos) / 1e9, latencies);
+  }
+
+  private String probeLatencies(FeatureReader reader, CompletableFuture<Void> end) {
+    CompletableFuture<Histogram> writes =
+        CompletableFuture.supplyAsync(
+            () -> writeAtRate(PROBE_ROWS_PER_SECOND, end), Thread.ofPlatform().daemon()::start);
+    return "read "
+        + formatLatencies(probeReads(reader, end))
+        + "; write "
+        + formatLatencies(writes.join());
+  }
+
+  private static CompletableFuture<Void> completeAfter(long nanos) {
+    return CompletableFuture.runAsync(
+        () -> {}, CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS));
   }
 
   private Histogram probeReads(FeatureReader reader, CompletableFuture<Void> end) {
@@ -235,7 +247,7 @@ public final class WriteBenchmark {
     printLine("checked %d rows", keyCount);
   }
 
-  private void checkBatch(FeatureReader reader, int firstKey, int count, boolean checksNote) {
+  private void checkBatch(FeatureReader reader, int firstKey, int count, boolean isFinal) {
     FeatureBatch batch =
         reader
             .getVectorsAsync(
@@ -247,8 +259,9 @@ public final class WriteBenchmark {
       FeatureVector vector = batch.getVector(index);
       long expected = expectedSequences[firstKey + index];
       if (vector.getStatus(0) != FeatureStatus.PRESENT
-          || vector.getLong(0) != expected
-          || (checksNote && !(formatNote(expected) + expectedSuffix).equals(vector.getString(1)))) {
+          || (isFinal
+              && (vector.getLong(0) != expected
+                  || !(formatNote(expected) + expectedSuffix).equals(vector.getString(1))))) {
         throw new IllegalStateException(
             "key %d has %s; expected sequence %d".formatted(firstKey + index, vector, expected));
       }

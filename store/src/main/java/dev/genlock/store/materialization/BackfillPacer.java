@@ -10,8 +10,8 @@ package dev.genlock.store.materialization;
  * so backfills slow down on a busy machine. See journal/rollout-cost.md.
  */
 final class BackfillPacer {
-  /** Leaves time to apply the rows, and for the writes of other shards. */
-  private static final double MAX_IDLE_SHARE = 0.75;
+  /** Applying the rows of three replicas takes as long again. More would delay the writes. */
+  private static final double MAX_IDLE_SHARE = 0.4;
 
   private static final long RAMP_NANOS = 10_000_000_000L;
 

@@ -26,7 +26,7 @@ class BackfillPacerTest {
   @Test
   void spareCpuRaisesTheShareAtOnceAndOnlyWhileItLasts() {
     pacer.setSpareCpu(1);
-    assertThat(measureShare(SECOND, MILLISECOND)).isBetween(0.7, 0.76);
+    assertThat(measureShare(SECOND, MILLISECOND)).isBetween(0.38, 0.42);
 
     pacer.setSpareCpu(0);
     assertThat(measureShare(SECOND, MILLISECOND)).isLessThan(0.08);
