@@ -167,7 +167,7 @@ final class BackgroundWork {
    */
   int addRows(int pageBytes, long maxNanos, long nowMicros) {
     int byteCount =
-        runTasks(backfills, backfillPacer, pageBytes, maxNanos, nowMicros)
+        runTasks(backfills, backfillPacer, pageBytes, (long) (maxNanos / node.speedup), nowMicros)
             + runTasks(removals, node.sweepPacer, pageBytes, maxNanos, nowMicros);
     mayCompleteViews |= completeFinishedTasks(backfills);
     completeFinishedTasks(removals);

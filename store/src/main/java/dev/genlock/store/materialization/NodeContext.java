@@ -43,6 +43,9 @@ final class NodeContext {
   /** The factor by which long rounds raise the budgets of writes, sweeps and empty pages. */
   int entryScale = 1;
 
+  /** The factor by which spare CPU time shortens rounds, and with them the steps of backfills. */
+  double speedup = 1;
+
   /** The shard loops of the node, which divide the limits on its heap. */
   int loopCount = 1;
 
