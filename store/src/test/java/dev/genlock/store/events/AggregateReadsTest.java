@@ -128,6 +128,25 @@ class AggregateReadsTest {
   }
 
   @Test
+  void changesOnBothSidesOfARunningBuildCountOnce() {
+    int eventCount = TableSummaries.EAGER_EVENT_COUNT;
+    for (int id = 0; id < eventCount; id++) {
+      putEvent(0, nowMicros, id, (double) id, "t" + id % 7);
+    }
+    updateSummaries();
+    assertThat(maintainer.isBuilding(SELECTION.transform())).isTrue();
+
+    putEvent(0, nowMicros, -1, 5.0, "old");
+    putEvent(0, nowMicros, 0, null, "t");
+    putEvent(0, nowMicros, eventCount, 5.0, "new");
+    putEvent(0, nowMicros, eventCount - 1, null, "t");
+    runSlices(Integer.MAX_VALUE);
+
+    assertThat(findSummary(0).summary.needsRepair()).isFalse();
+    assertThat(readRow(reads, 0)).isEqualTo(scanRow(0));
+  }
+
+  @Test
   void keyAboveTheScanLimitIsRefusedUntilItsSummaryIsBuiltOrRepaired() {
     int eventCount = 3 * AggregateReads.MAX_SCANNED_EVENT_COUNT;
     for (int id = 0; id < eventCount; id++) {
