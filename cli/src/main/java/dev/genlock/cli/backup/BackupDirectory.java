@@ -21,7 +21,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
@@ -91,18 +90,11 @@ final class BackupDirectory {
    */
   long writeRows(CatalogReply.SourceTable table, Consumer<RowFileWriter> scan) throws IOException {
     String fileName = getRowFileName(table);
-    long rowCount;
     try (RowFileWriter writer = new RowFileWriter(directory.resolve(fileName))) {
       scan.accept(writer);
-      writer.writeEnd();
-      rowCount = writer.getRowCount();
+      syncFile(fileName, writer.writeEnd());
+      return writer.getRowCount();
     }
-    MessageDigest digest = createDigest();
-    Files.copy(
-        directory.resolve(fileName),
-        new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-    syncFile(fileName, digest.digest());
-    return rowCount;
   }
 
   /** Completes the backup, which is on disk when this returns. */
@@ -241,7 +233,7 @@ final class BackupDirectory {
     }
   }
 
-  private static MessageDigest createDigest() {
+  static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

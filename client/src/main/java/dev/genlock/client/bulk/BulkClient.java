@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * GenlockClient.getBulkClient}. Thread-safe.
  */
 public final class BulkClient {
+  /** The shards that a scan reads at once. A failover of one repeats them all. */
+  private static final int SCAN_GROUP_SIZE = 12;
+
   private final ClientContext context;
   private final Topology topology;
   private final RequestRetrier retrier;
@@ -82,10 +85,19 @@ public final class BulkClient {
    * failover or reshard it falls, and the rows of the other blocks are passed again.
    */
   public void scanNumberedBlocks(int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer) {
-    TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId);
-    while (scan.hasNextPage()) {
-      byte[] block = context.await(scan::fetchNextPage);
-      consumer.accept(block, scan.getBlockCount() - (block.length > 0 ? 1 : 0));
+    TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId, SCAN_GROUP_SIZE);
+    TableScan.Pages pages = context.await(scan::fetchNextPages);
+    while (true) {
+      // The next pages travel while the consumer runs.
+      CompletableFuture<TableScan.Pages> next = pages.isLast() ? null : scan.fetchNextPages();
+      int index = pages.firstIndex();
+      for (byte[] block : pages.blocks().isEmpty() ? List.of(new byte[0]) : pages.blocks()) {
+        consumer.accept(block, index++);
+      }
+      if (next == null) {
+        return;
+      }
+      pages = context.await(() -> next);
     }
   }
 
@@ -120,9 +132,9 @@ public final class BulkClient {
         .readAllKeys();
   }
 
-  /** Like {@link #scan}, with {@code consumer} on the loop. */
+  /** Like {@link #scan}, one shard at a time, with {@code consumer} on the loop. */
   public CompletableFuture<Void> scanAsync(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
-    TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId);
-    return context.submit(ErrorCode.UNAVAILABLE, future -> scan.forEachPage(consumer, future));
+    TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId, 1);
+    return context.submit(ErrorCode.UNAVAILABLE, future -> scan.forEachBlock(consumer, future));
   }
 }

@@ -7,109 +7,152 @@ import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The position of one scan, which reads a table shard by shard and one page at a time. */
+/**
+ * The position of one scan. It reads a table in groups of shards, and fetches one page of each
+ * shard of a group at a time.
+ */
 final class TableScan {
   private final Topology topology;
   private final RequestRetrier retrier;
   private final int keyspaceId;
   private final int tableId;
+  private final int groupSize;
 
-  // Changed on the loop only, while a page is in flight.
+  // Changed on the loop only, while pages are in flight.
   private List<Topology.Shard> shards = List.of();
-  private int shardIndex;
-  private ClientRequest.@Nullable ScanCursor cursor;
+  private final List<ShardScan> unfinishedScans = new ArrayList<>(List.of(new ShardScan(0)));
+  private final List<byte[]> blocks = new ArrayList<>();
+  private int groupStartIndex;
 
-  /** The pages with rows that precede the next one, without those of an abandoned attempt. */
+  /** The blocks that precede {@link #blocks}, without those of an abandoned attempt. */
   private int blockCount;
 
-  private int blockCountBeforeShard;
+  private int blockCountBeforeGroup;
 
-  /** True if the request in flight names a shard that a reshard has replaced. */
-  private boolean requestOutdated;
+  /**
+   * Row blocks, none of which is empty.
+   *
+   * @param firstIndex the number of earlier blocks that still count. It falls when a group or the
+   *     table starts again.
+   */
+  record Pages(List<byte[]> blocks, int firstIndex, boolean isLast) {}
 
-  TableScan(Topology topology, RequestRetrier retrier, int keyspaceId, int tableId) {
+  private static final class ShardScan {
+    final int shardIndex;
+    ClientRequest.@Nullable ScanCursor cursor;
+
+    ShardScan(int shardIndex) {
+      this.shardIndex = shardIndex;
+    }
+  }
+
+  TableScan(Topology topology, RequestRetrier retrier, int keyspaceId, int tableId, int groupSize) {
     this.topology = topology;
     this.retrier = retrier;
     this.keyspaceId = keyspaceId;
     this.tableId = tableId;
+    this.groupSize = groupSize;
   }
 
-  boolean hasNextPage() {
-    return shards.isEmpty() || shardIndex < shards.size();
+  /** Requires that the previous call has completed, and was not the last. */
+  CompletableFuture<Pages> fetchNextPages() {
+    return CompletableFuture.allOf(
+            List.copyOf(unfinishedScans).stream()
+                .map(
+                    scan ->
+                        retrier.send(
+                            ErrorCode.UNAVAILABLE,
+                            () -> findTarget(scan),
+                            () -> new ClientRequest.Scan(getShard(scan).id, tableId, scan.cursor),
+                            reply -> acceptPage(scan, reply)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> takePages());
   }
 
-  /** Falls when a shard or the table starts again, to the number of blocks that still count. */
-  int getBlockCount() {
-    return blockCount;
+  /** Passes the remaining blocks to {@code consumer} on the loop, then completes {@code result}. */
+  void forEachBlock(Consumer<byte[]> consumer, CompletableFuture<Void> result) {
+    CompletableFuture<Void> unused =
+        ClientContext.runFirst(
+            fetchNextPages().thenAccept(pages -> pages.blocks.forEach(consumer)),
+            error -> {
+              if (error != null) {
+                result.completeExceptionally(error);
+              } else if (unfinishedScans.isEmpty() || result.isDone()) {
+                result.complete(null);
+              } else {
+                forEachBlock(consumer, result);
+              }
+            });
   }
 
-  /** Fetches the next row block, which may be empty. */
-  CompletableFuture<byte[]> fetchNextPage() {
-    return retrier.send(
-        ErrorCode.UNAVAILABLE, this::findTarget, this::createRequest, this::acceptPage);
+  /** An abandoned scan may have an index that the keyspace lacks. Its reply is ignored. */
+  private Topology.Shard getShard(ShardScan scan) {
+    return shards.get(Math.min(scan.shardIndex, shards.size() - 1));
   }
 
-  private ClientRequest.Scan createRequest() {
-    requestOutdated = false;
-    return new ClientRequest.Scan(shards.get(shardIndex).id, tableId, cursor);
-  }
-
-  private @Nullable NodeLink findTarget() {
+  private @Nullable NodeLink findTarget(ShardScan scan) {
     Topology.ShardMap shardMap = topology.getShardMap(keyspaceId);
     if (shardMap.isKnown() && !shards.equals(shardMap.listShards())) {
-      // The first page, or the keyspace has new shards and the scan starts again.
+      boolean isFirstPage = shards.isEmpty();
       shards = shardMap.listShards();
-      requestOutdated = true;
-      shardIndex = 0;
-      cursor = null;
-      blockCount = 0;
-      blockCountBeforeShard = 0;
+      blockCountBeforeGroup = 0;
+      startGroup(0);
+      if (isFirstPage) {
+        unfinishedScans.set(0, scan);
+      }
     }
-    return shards.isEmpty() ? null : topology.findPrimaryLink(shards.get(shardIndex));
+    return shards.isEmpty() ? null : topology.findPrimaryLink(getShard(scan));
   }
 
-  private byte[] acceptPage(ClientReply.Body reply) {
-    if (requestOutdated) {
-      return new byte[0];
+  /** Abandons the running scans, and the blocks since the last finished group. */
+  private void startGroup(int startIndex) {
+    groupStartIndex = startIndex;
+    blockCount = blockCountBeforeGroup;
+    blocks.clear();
+    unfinishedScans.clear();
+    for (int index = startIndex; index < Math.min(shards.size(), startIndex + groupSize); index++) {
+      unfinishedScans.add(new ShardScan(index));
     }
-    if (cursor != null
+  }
+
+  /** Returns whether the page counts. */
+  private boolean acceptPage(ShardScan scan, ClientReply.Body reply) {
+    if (!unfinishedScans.contains(scan)) {
+      return false;
+    }
+    if (scan.cursor != null
         && reply instanceof ClientReply.Failure failure
         && failure.code() == ErrorCode.CONFLICT) {
       // The shard has a new primary, to which the cursor means nothing.
-      cursor = null;
-      blockCount = blockCountBeforeShard;
-      return new byte[0];
+      startGroup(groupStartIndex);
+      return false;
     }
     ClientReply.ScanPage page = RequestRetrier.expectReply(reply, ClientReply.ScanPage.class);
-    cursor = page.next();
-    blockCount += page.rows().length > 0 ? 1 : 0;
-    if (cursor == null) {
-      shardIndex++;
-      blockCountBeforeShard = blockCount;
+    scan.cursor = page.next();
+    if (page.rows().length > 0) {
+      blocks.add(page.rows());
     }
-    return page.rows();
+    if (scan.cursor == null) {
+      unfinishedScans.remove(scan);
+    }
+    return true;
   }
 
-  /** Passes the remaining pages to {@code consumer} on the loop, then completes {@code result}. */
-  void forEachPage(Consumer<byte[]> consumer, CompletableFuture<Void> result) {
-    if (!hasNextPage() || result.isDone()) {
-      result.complete(null);
-      return;
+  private Pages takePages() {
+    List<byte[]> takenBlocks = List.copyOf(blocks);
+    int firstIndex = blockCount;
+    blocks.clear();
+    blockCount += takenBlocks.size();
+    if (unfinishedScans.isEmpty()) {
+      blockCountBeforeGroup = blockCount;
+      startGroup(groupStartIndex + groupSize);
     }
-    CompletableFuture<Void> unused =
-        ClientContext.runFirst(
-            fetchNextPage().thenAccept(consumer),
-            error -> {
-              if (error == null) {
-                forEachPage(consumer, result);
-              } else {
-                result.completeExceptionally(error);
-              }
-            });
+    return new Pages(takenBlocks, firstIndex, unfinishedScans.isEmpty());
   }
 }

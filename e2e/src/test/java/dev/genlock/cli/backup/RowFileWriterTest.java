@@ -24,6 +24,7 @@ class RowFileWriterTest {
       plain.addBlock(createBlock(3));
 
       assertThat(restarted.getRowCount()).isEqualTo(2);
+      assertThat(restarted.writeEnd()).isEqualTo(plain.writeEnd());
     }
     assertThat(directory.resolve("restarted")).hasSameBinaryContentAs(directory.resolve("plain"));
   }
