@@ -1,0 +1,32 @@
+"""The row files that checkpoints and archives refer to."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "file-commit",
+        [("ShardCheckpoints", "current.content.getFiles().isEmpty()", "true")],
+        "simulator",
+        "RowFileFaultTest",
+    ),
+    Mutation(
+        "file-of-changed-table",
+        [("RowLoader", "(isStaged ? table.stagedCopy : table.copy).invalidate();", "")],
+    ),
+    Mutation(
+        "file-of-fuzzy-scan",
+        [("CheckpointScan", "copy.getChangeCount() == version.changeCount", "true")],
+    ),
+    Mutation(
+        "file-damaged-copy",
+        [("TableCopy", "file == null || file.isDamaged()", "file == null")],
+        "simulator",
+        "RowFileFaultTest",
+    ),
+    Mutation(
+        "file-repair-removals",
+        [("ArchiveRepair", "archive.adoptFile(copy, generation);", "archive.adoptFile(copy);")],
+        "store",
+        "ArchiveStoreTest",
+    ),
+]
