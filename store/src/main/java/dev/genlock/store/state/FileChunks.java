@@ -32,6 +32,7 @@ public final class FileChunks {
     int tableId = input.getInt();
     RowFile file = state.getFiles().openFile(input);
     if (!TableIds.isArchive(tableId)) {
+      state.expectRows(tableId, file.getRowCount());
       file.readAllBlocks(
           rows -> {
             // The rows have the id that the table had when the file was written.

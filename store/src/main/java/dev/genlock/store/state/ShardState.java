@@ -364,6 +364,8 @@ public final class ShardState {
         || !EventKey.isEventKey(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())) {
       return rows;
     }
+    // The expected rows are events, of which the table has one record per key.
+    rows.expectRows(0);
     EventTable events = new EventTable(rows, memory, random.nextLong(), largeKeys);
     if (isStaged) {
       table.stagedRows = events;
@@ -393,6 +395,11 @@ public final class ShardState {
     } else if (keepsArchives) {
       getOrCreateArchive(TableIds.getBaseId(tableId)).adoptFile(file);
     }
+  }
+
+  void expectRows(int tableId, long rowCount) {
+    ShardTable source = getOrCreateSource(TableIds.getBaseId(tableId));
+    (TableIds.isStaged(tableId) ? getOrCreateStagedRows(source) : source.rows).expectRows(rowCount);
   }
 
   void reclaimMemory() {

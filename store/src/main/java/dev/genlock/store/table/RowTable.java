@@ -145,6 +145,11 @@ public final class RowTable implements SourceTable {
   }
 
   @Override
+  public void expectRows(long expectedCount) {
+    index.expectKeys(expectedCount);
+  }
+
+  @Override
   public void requestCompaction() {
     isCompactionRequested = true;
     scheduleCompaction();

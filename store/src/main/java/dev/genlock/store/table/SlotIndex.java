@@ -61,6 +61,8 @@ final class SlotIndex {
   /** The {@link #REMOVED} slots of each segment, at the same index. */
   private int[] markerCounts = {0};
 
+  private long expectedKeyCount;
+
   SlotIndex(TableMemory memory) {
     this.memory = memory;
   }
@@ -71,6 +73,11 @@ final class SlotIndex {
 
   static long getRecord(long slot) {
     return (slot & ((1L << RECORD_BITS) - 1)) << 3;
+  }
+
+  /** Takes effect with the first key, because the root must not precede the table's template. */
+  void expectKeys(long keyCount) {
+    expectedKeyCount = keyCount;
   }
 
   long getRoot() {
@@ -277,7 +284,7 @@ final class SlotIndex {
   /** Replaces a full segment by one without markers, by a larger one, or by two. */
   private void growSegment(long segment, int position) {
     if (segment == 0) {
-      publishRoot(allocateSegment(0, MIN_CAPACITY_BITS));
+      createFirstSegments();
       return;
     }
     int depth = getDepth(segment);
@@ -304,6 +311,30 @@ final class SlotIndex {
       publishSegment(upper, position | upperBit, upperCount);
     }
     retireSegment(segment);
+  }
+
+  /** Creates as many segments as the expected keys fill to at most 25/32, just below a split. */
+  private void createFirstSegments() {
+    long slotCount = expectedKeyCount * 32 / 25;
+    expectedKeyCount = 0;
+    if (slotCount <= MAX_SEGMENT_SLOT_COUNT) {
+      publishRoot(allocateSegment(0, MIN_CAPACITY_BITS));
+      return;
+    }
+    int depth =
+        Math.min(
+            MAX_DEPTH,
+            Long.SIZE - Long.numberOfLeadingZeros((slotCount - 1) / MAX_SEGMENT_SLOT_COUNT));
+    int sizeCode =
+        Integer.numberOfTrailingZeros(MAX_SEGMENT_SLOT_COUNT)
+            | (slotCount >> depth <= MAX_SEGMENT_SLOT_COUNT * 3 / 4 ? THREE_QUARTERS : 0);
+    long directory = memory.allocateBlock(getDirectoryOrder(depth)) << 16 | depth << 8;
+    keyCounts = new int[1 << depth];
+    markerCounts = new int[1 << depth];
+    for (int index = 0; index < keyCounts.length; index++) {
+      MEMORY.set(JAVA_LONG, getEntryOffset(directory, index), allocateSegment(depth, sizeCode));
+    }
+    publishRoot(directory);
   }
 
   private static int countUpperKeys(long segment) {

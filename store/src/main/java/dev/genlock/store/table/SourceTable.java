@@ -25,6 +25,9 @@ public interface SourceTable extends Table {
       int rowOffset,
       int rowLength);
 
+  /** Sizes the index of an empty table for {@code rowCount} rows, so that it need not grow. */
+  default void expectRows(long rowCount) {}
+
   /** Removes the key's row, and returns whether there was one. */
   boolean remove(long hash, byte[] key, int keyOffset, int keyLength);
 

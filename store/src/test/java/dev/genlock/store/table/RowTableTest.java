@@ -28,6 +28,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowTableTest {
   private final TableMemory memory = new TableMemory();
@@ -47,8 +49,10 @@ class RowTableTest {
     assertThat(memory.getUsedBytes()).isZero();
   }
 
-  @Test
-  void matchesAMapUnderRandomWritesOfAllSizes() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7000, 12_000, 500_000})
+  void matchesAMapUnderRandomWritesOfAllSizes(int expectedRowCount) {
+    table.expectRows(expectedRowCount);
     Map<ByteBuffer, byte[]> expected = new HashMap<>();
     for (int step = 0; step < 150_000; step++) {
       int id = random.nextInt(30_000);
