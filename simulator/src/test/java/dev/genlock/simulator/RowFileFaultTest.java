@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every data version survives faults of the files that hold it. */
 class RowFileFaultTest extends SourceClusterFixture {
@@ -102,6 +103,25 @@ class RowFileFaultTest extends SourceClusterFixture {
     assertThat(getStore(1).getDisk().listRowFiles())
         .containsAll(fileIds)
         .hasSizeGreaterThan(fileIds.size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "archive-without-intact-copy-blocks-rollback",
+      withExceptions = AssertionError.class)
+  void rollbackToAnArchiveThatNoVoterCanRepairFails() {
+    replicationFactor = 1;
+    startCluster(1);
+    int version = replaceAllRows(0);
+    replaceAllRows(1);
+    runForMillis(4000);
+    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(1));
+
+    int changeId = callAdmin(new AdminRequest.RollBackSource("orders", 1, version)).changeId();
+    runForMillis(5000);
+
+    assertThat(callAdmin(new AdminRequest.GetDataChange("orders", 1, changeId)).state())
+        .isEqualTo(DataChangeReply.State.FAILED);
   }
 
   private void scheduleFault(Fault fault, SimulatedStoreServer store, int delayMillis) {
