@@ -108,7 +108,7 @@ public final class SimulatedDisk {
   /** Damages one random block of a committed row file, or deletes the file. */
   public void damageRowFile(long fileId) {
     List<byte @Nullable []> blocks =
-        new ArrayList<>(Objects.requireNonNull(rowFiles.remove(fileId)));
+        new ArrayList<byte @Nullable []>(Objects.requireNonNull(rowFiles.remove(fileId)));
     if (random.nextBoolean()) {
       blocks.set(random.nextInt(blocks.size()), null);
       rowFiles.put(fileId, blocks);

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class SimulatedRowFiles implements RowFileIo {
   private final Device device;
 
   /** A damaged block is null. */
-  private final SortedMap<Long, List<byte @Nullable []>> committedFiles;
+  private final Map<Long, List<byte @Nullable []>> committedFiles;
 
   private final Map<Long, List<byte @Nullable []>> temporaryFiles = new HashMap<>();
   private final List<Long> unsyncedDeletions = new ArrayList<>();
@@ -49,7 +48,7 @@ final class SimulatedRowFiles implements RowFileIo {
       RandomGenerator random,
       SimulatedLoop loop,
       Device device,
-      SortedMap<Long, List<byte @Nullable []>> committedFiles) {
+      Map<Long, List<byte @Nullable []>> committedFiles) {
     this.scheduler = scheduler;
     this.random = random;
     this.loop = loop;

@@ -49,7 +49,7 @@ final class OfflineRowFileIo implements RowFileIo, AutoCloseable {
 
   @Override
   public void readBlock(Block block, Consumer<byte @Nullable []> onRead) {
-    readBlocks(List.of(block), onRead::accept);
+    readBlocks(List.of(block), rows -> onRead.accept(rows));
   }
 
   @Override
