@@ -23,7 +23,7 @@ public final class ReferenceInterval {
   /** The lease clock minus the local time, at the last sample. */
   private long suspendedNanos;
 
-  ReferenceInterval(long referenceId) {
+  public ReferenceInterval(long referenceId) {
     this.referenceId = referenceId;
   }
 
@@ -60,13 +60,13 @@ public final class ReferenceInterval {
   }
 
   /** Widens the upper bound by a suspension. A sample from after it must follow. */
-  void updateSuspendedNanos(long newSuspendedNanos) {
+  public void updateSuspendedNanos(long newSuspendedNanos) {
     upperLocalNanos -= newSuspendedNanos - suspendedNanos;
     suspendedNanos = newSuspendedNanos;
   }
 
   /** The reference showed {@code timeNanos} between two local times. */
-  void addSample(long sentNanos, long timeNanos, long receivedNanos) {
+  public void addSample(long sentNanos, long timeNanos, long receivedNanos) {
     boolean isBelowLowerBound = isKnown && timeNanos - getEarliestNanos(sentNanos) < 0;
     isContradicted |=
         isBelowLowerBound || (isKnown && timeNanos - getLatestNanos(receivedNanos) > 0);
