@@ -1,9 +1,12 @@
 package dev.genlock.simulator;
 
+import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.RosterDelta;
+import dev.genlock.harness.scenario.Caller;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.placement.CacheChange;
 import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.TargetChange;
@@ -72,6 +75,26 @@ final class RandomPlacement {
     submitCommand(new Command.SetTargets(changes, List.of()));
   }
 
+  /** Pins every keyspace to delayed replicas, and starts the reshards that the planner would. */
+  void delayKeyspaces(Caller operator) {
+    for (Keyspace keyspace : cluster.getImage().keyspaces().values()) {
+      operator
+          .client()
+          .callAdminAsync(
+              new AdminRequest.PinKeyspace(
+                  keyspace.id(), new Keyspace.Pin(null, CacheMode.DELAYED)))
+          .thenRun(
+              () ->
+                  submitCommand(
+                      new Command.ChangeShards(
+                          new ReshardStep.Start(
+                              keyspace.id(),
+                              keyspace.shardIds().getFirst(),
+                              keyspace.shardIds().size(),
+                              true))));
+    }
+  }
+
   /** Moves every replica off a node, if enough other nodes exist. */
   void evictNode(String nodeId) {
     replaceTargets(target -> target.contains(nodeId), List.of(nodeId));
@@ -94,7 +117,12 @@ final class RandomPlacement {
     if (keyspace != null) {
       submitCommand(
           new Command.ChangeShards(
-              new ReshardStep.Start(keyspace.id(), keyspace.shardIds().getFirst(), shardCount)));
+              new ReshardStep.Start(
+                  keyspace.id(),
+                  keyspace.shardIds().getFirst(),
+                  shardCount,
+                  keyspace.getPinOrNone().cacheMode() == CacheMode.DELAYED
+                      && random.nextInt(4) > 0)));
     }
   }
 

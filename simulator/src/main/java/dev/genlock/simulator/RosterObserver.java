@@ -63,6 +63,9 @@ final class RosterObserver {
         cluster.scheduler.incrementCounter(isCache ? "roster.cache_joined" : "roster.voter_joined");
       }
     }
+    if (!before.listDelayedReaders().containsAll(after.listDelayedReaders())) {
+      cluster.scheduler.incrementCounter("roster.delayed_replica_joined");
+    }
     for (Roster.Voter voter : after.voters()) {
       Roster.Voter previous = before.findVoter(voter.nodeId());
       if (!voter.equals(previous)) {

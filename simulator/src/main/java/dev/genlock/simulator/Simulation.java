@@ -156,7 +156,10 @@ public final class Simulation {
       if (random.nextInt(10) > 0) {
         runUntilDone(setup, "the setup");
       }
-      if (shape.relaysAllCaches()) {
+      if (shape.relaysAllCaches() && scheduler.splitRandom().nextInt(4) > 0) {
+        new RandomPlacement(cluster).delayKeyspaces(operator);
+        scheduler.runUntil(scheduler.getNowNanos() + random.nextLong(10 * SECOND_NANOS));
+      } else if (shape.relaysAllCaches()) {
         new RandomPlacement(cluster).addCachesEverywhere();
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);

@@ -97,7 +97,10 @@ public final class KeyspaceCommand {
     @Option(names = "--shards", paramLabel = "N", description = "The shard count.")
     @Nullable Integer shardCount;
 
-    @Option(names = "--caches", paramLabel = "MODE", description = "all_nodes, hot_shards or none.")
+    @Option(
+        names = "--caches",
+        paramLabel = "MODE",
+        description = "all_nodes, delayed, hot_shards or none.")
     @Nullable CacheMode cacheMode;
 
     @Override

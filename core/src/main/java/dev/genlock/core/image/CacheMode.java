@@ -4,6 +4,8 @@ package dev.genlock.core.image;
 public enum CacheMode {
   /** Every node that has the memory caches every shard. */
   ALL_NODES,
+  /** Like {@link #ALL_NODES}, with delayed replicas, for which no commit waits. */
+  DELAYED,
   /** Only a shard with more reads than its voters should answer gets caches. */
   HOT_SHARDS,
   NONE

@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param target where the placement wants the shard; the primary moves the roster towards it
  * @param forcedRecoveryEpoch the epoch of the last recovery that may have lost committed entries,
  *     or 0
+ * @param delayedReaders null unless the shard is delayed, which never changes. The target's caches
+ *     are then delayed replicas, for which no commit waits, and this lists those that clients use.
  */
 public record Roster(
     int shardId,
@@ -33,9 +36,10 @@ public record Roster(
     List<Reader> readers,
     List<Departing> departing,
     Target target,
-    long forcedRecoveryEpoch) {
+    long forcedRecoveryEpoch,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reader> delayedReaders) {
 
-  /** Creates the roster of a shard that has lost no entry. */
+  /** Creates the roster of a shard that is not delayed and has lost no entry. */
   public Roster(
       int shardId,
       int keyspaceId,
@@ -60,7 +64,8 @@ public record Roster(
         readers,
         departing,
         target,
-        0);
+        0,
+        null);
   }
 
   public static final Comparator<Reader> READER_ORDER = Comparator.comparing(Reader::nodeId);
@@ -72,6 +77,7 @@ public record Roster(
     durable = sortIfNeeded(durable, Comparator.naturalOrder());
     readers = sortIfNeeded(readers, READER_ORDER);
     departing = sortIfNeeded(departing, DEPARTING_ORDER);
+    delayedReaders = delayedReaders == null ? null : sortIfNeeded(delayedReaders, READER_ORDER);
   }
 
   /** A replica with a disk. */
@@ -100,6 +106,37 @@ public record Roster(
     public Target withCaches(List<String> newCaches) {
       return new Target(primary, voters, newCaches);
     }
+  }
+
+  public boolean isDelayed() {
+    return delayedReaders != null;
+  }
+
+  public List<Reader> listDelayedReaders() {
+    return delayedReaders == null ? List.of() : delayedReaders;
+  }
+
+  public boolean hasDelayedReader(String nodeId) {
+    return Collections.binarySearch(listDelayedReaders(), new Reader(nodeId, 0), READER_ORDER) >= 0;
+  }
+
+  /** Returns the readers that clients use. The voters of a delayed shard answer only slowly. */
+  public List<Reader> listServingReaders() {
+    return listDelayedReaders().isEmpty() ? readers : listDelayedReaders();
+  }
+
+  /** Returns the target's caches for which commits wait. */
+  public List<String> listSynchronousCaches() {
+    return isDelayed() ? List.of() : target.caches();
+  }
+
+  public boolean hasSynchronousCache(String nodeId) {
+    return !isDelayed() && target.hasCache(nodeId);
+  }
+
+  /** Returns whether the target names the node, and it answers no reads yet. */
+  public boolean isJoining(String nodeId) {
+    return target.contains(nodeId) && findReader(nodeId) == null && !hasDelayedReader(nodeId);
   }
 
   public int getMajority() {
@@ -137,7 +174,8 @@ public record Roster(
       List<Reader> newReaders,
       List<Departing> newDeparting,
       List<String> newCaches,
-      List<String> newDurable) {
+      List<String> newDurable,
+      List<Reader> newDelayedReaders) {
     return new Roster(
         shardId,
         keyspaceId,
@@ -150,7 +188,8 @@ public record Roster(
         newReaders,
         newDeparting,
         target.withCaches(newCaches),
-        forcedRecoveryEpoch);
+        forcedRecoveryEpoch,
+        isDelayed() ? newDelayedReaders : null);
   }
 
   private static <T> List<T> sortIfNeeded(List<T> elements, Comparator<T> order) {

@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
 /**
- * The changes to the rosters. Readers, departing readers, target caches and durable voters are
- * listed once per node and not once per shard, so the size grows with the sum of the nodes and
- * shards, not their product. See journal/cache-membership.md.
+ * The changes to the rosters. Readers, departing and delayed readers, target caches and durable
+ * voters are listed once per node and not once per shard, so the size grows with the sum of the
+ * nodes and shards, not their product. See journal/cache-membership.md.
  *
- * @param updated the rosters of which anything changed other than those four lists and an increment
+ * @param updated the rosters of which anything changed other than those five lists and an increment
  *     of the version. They omit the lists, except in the snapshots of release 0.1.0.
- * @param memberChanges the edits of the four lists
+ * @param memberChanges the edits of the five lists
  */
 public record RosterDelta(
     List<Roster> updated, List<Integer> removed, List<MemberChange> memberChanges) {
@@ -35,7 +35,13 @@ public record RosterDelta(
       Edit<Roster.Reader> readers,
       Edit<Roster.Departing> departing,
       Edit<String> caches,
-      Edit<String> durable) {}
+      Edit<String> durable,
+      Edit<Roster.Reader> delayedReaders) {
+    /** The snapshots of releases before 0.4.0 have no {@code delayedReaders}. */
+    public MemberChange {
+      delayedReaders = Objects.requireNonNullElse(delayedReaders, Edit.createEmpty());
+    }
+  }
 
   /** The elements that one list gains and loses. */
   public record Edit<T>(List<T> added, List<T> removed) {
@@ -112,13 +118,16 @@ public record RosterDelta(
     ShardsByElement<String> caches =
         new ShardsByElement<>(roster -> roster.target().caches(), String::compareTo);
     ShardsByElement<String> durable = new ShardsByElement<>(Roster::durable, String::compareTo);
+    ShardsByElement<Roster.Reader> delayedReaders =
+        new ShardsByElement<>(Roster::listDelayedReaders, Roster.READER_ORDER);
     for (Roster after : changes.updated()) {
       Roster before = older.get(after.shardId());
       int editCount =
           readers.addChanges(before, after)
               + departing.addChanges(before, after)
               + caches.addChanges(before, after)
-              + durable.addChanges(before, after);
+              + durable.addChanges(before, after)
+              + delayedReaders.addChanges(before, after);
       Roster withoutLists = omitLists(after, after.version());
       if (before == null
           || editCount == 0
@@ -131,6 +140,7 @@ public record RosterDelta(
     departing.groupByShards(changesByShardIds, MemberChange::departing);
     caches.groupByShards(changesByShardIds, MemberChange::caches);
     durable.groupByShards(changesByShardIds, MemberChange::durable);
+    delayedReaders.groupByShards(changesByShardIds, MemberChange::delayedReaders);
     return new RosterDelta(updated, changes.removed(), List.copyOf(changesByShardIds.values()));
   }
 
@@ -159,13 +169,15 @@ public record RosterDelta(
                       joinEdits(changes, MemberChange::readers).applyTo(base.readers()),
                       joinEdits(changes, MemberChange::departing).applyTo(base.departing()),
                       joinEdits(changes, MemberChange::caches).applyTo(base.target().caches()),
-                      joinEdits(changes, MemberChange::durable).applyTo(base.durable())));
+                      joinEdits(changes, MemberChange::durable).applyTo(base.durable()),
+                      joinEdits(changes, MemberChange::delayedReaders)
+                          .applyTo(base.listDelayedReaders())));
     }
     return result;
   }
 
   private static Roster omitLists(Roster roster, long version) {
-    return roster.withMembers(version, List.of(), List.of(), List.of(), List.of());
+    return roster.withMembers(version, List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   private static <T> Edit<T> joinEdits(
@@ -178,7 +190,7 @@ public record RosterDelta(
     return joined;
   }
 
-  /** For one of the four lists, the shards that gain or lose each element. */
+  /** For one of the five lists, the shards that gain or lose each element. */
   private static final class ShardsByElement<T> {
     private final Function<Roster, List<T>> getList;
     private final Comparator<T> order;
@@ -213,6 +225,7 @@ public record RosterDelta(
                       key ->
                           new MemberChange(
                               key,
+                              Edit.createEmpty(),
                               Edit.createEmpty(),
                               Edit.createEmpty(),
                               Edit.createEmpty(),

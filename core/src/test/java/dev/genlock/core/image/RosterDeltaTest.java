@@ -46,13 +46,15 @@ class RosterDeltaTest {
     ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
     for (int shardId = 1; shardId <= SHARD_COUNT; shardId++) {
       editor.rosters.put(
-          drawRoster(shardId, 1).withMembers(1, readers, List.of(), List.of(), List.of()));
+          drawRoster(shardId, 1)
+              .withMembers(1, readers, List.of(), List.of(), List.of(), List.of()));
     }
     ImageEditor failure = new ImageEditor(editor.toImage());
     List<Roster.Departing> departing = List.of(new Roster.Departing("n0", 1, 2));
     for (Roster roster : failure.rosters.getAll().values()) {
       failure.rosters.put(
-          roster.withMembers(2, readers.subList(1, 100), departing, List.of(), List.of()));
+          roster.withMembers(
+              2, readers.subList(1, 100), departing, List.of(), List.of(), List.of()));
     }
 
     RosterDelta delta = failure.toDelta().rosters();

@@ -46,7 +46,7 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
         keyspace.cancelledReshard() == null ? null : keyspace.cancelledReshard().reason(),
         keyspace.shardIds().stream()
             .map(image.rosters()::get)
-            .mapToInt(roster -> roster == null ? 0 : roster.readers().size())
+            .mapToInt(roster -> roster == null ? 0 : roster.listServingReaders().size())
             .min()
             .orElse(0),
         keyspace.pin());

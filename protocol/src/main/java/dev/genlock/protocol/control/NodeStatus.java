@@ -90,7 +90,8 @@ public record NodeStatus(
    * @param leading true if the node is the primary and has committed an entry of {@code term}
    * @param rowCount the rows of all its tables
    * @param byteCount the length of their keys and values
-   * @param erasedEpoch the newest erasure that the replica has applied, or 0
+   * @param erasedEpoch the newest erasure that the replica has applied and that is visible, or 0
+   * @param servingDelayed true for a delayed replica that answers reads
    * @param latestRowMicros no stored row is dated after this time
    * @param report null unless the request names the shard as {@code recoveredShardId}
    */
@@ -104,7 +105,8 @@ public record NodeStatus(
       long writtenRowCount,
       long erasedEpoch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReplicaReport report,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latestRowMicros) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latestRowMicros,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean servingDelayed) {
     public Shard(
         int shardId,
         long term,
@@ -124,7 +126,8 @@ public record NodeStatus(
           writtenRowCount,
           erasedEpoch,
           null,
-          null);
+          null,
+          false);
     }
   }
 

@@ -11,7 +11,7 @@ public record ShardLocation(int shardId, String primary, List<String> readers) {
         roster.primary(),
         roster.voters().stream()
             .map(Roster.Voter::nodeId)
-            .filter(id -> roster.findReader(id) != null)
+            .filter(id -> roster.findReader(id) != null && roster.listDelayedReaders().isEmpty())
             .toList());
   }
 }

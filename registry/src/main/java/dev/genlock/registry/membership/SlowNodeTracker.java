@@ -224,8 +224,7 @@ final class SlowNodeTracker {
   }
 
   private static boolean isJoining(String nodeId, ClusterImage image) {
-    return image.rosters().values().stream()
-        .anyMatch(roster -> roster.target().contains(nodeId) && roster.findReader(nodeId) == null);
+    return image.rosters().values().stream().anyMatch(roster -> roster.isJoining(nodeId));
   }
 
   private boolean isExplainedByJoin(Report report) {

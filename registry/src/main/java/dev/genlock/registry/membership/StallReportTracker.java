@@ -262,7 +262,7 @@ final class StallReportTracker {
               roster.durable(),
               roster.readers().stream().map(Roster.Reader::nodeId).toList(),
               roster.target().voters(),
-              roster.target().caches(),
+              roster.listSynchronousCaches(),
               listImportingPrimaries(image, roster))
           .flatMap(List::stream)
           .filter(nodeId -> canSpareDurable || !roster.durable().contains(nodeId))

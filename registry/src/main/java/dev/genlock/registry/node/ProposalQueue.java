@@ -59,7 +59,7 @@ final class ProposalQueue {
         && image.rosters().values().stream()
             .filter(
                 roster ->
-                    !roster.target().caches().isEmpty()
+                    !roster.listSynchronousCaches().isEmpty()
                         && !entriesByShardId.containsKey(roster.shardId()))
             .anyMatch(
                 roster ->

@@ -1,13 +1,24 @@
 package dev.genlock.registry.placement;
 
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.RosterDelta;
 import dev.genlock.registry.roster.RosterDraft;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Edits the target caches of one shard. Any set of caches is safe, so it needs no comparison. */
-public record CacheChange(int shardId, RosterDelta.Edit<String> nodeIds) {
+/**
+ * Edits the target caches of one shard. Any set of caches is safe, so it needs no comparison.
+ *
+ * @param delayedReaders the delayed replicas that have begun to answer reads
+ */
+public record CacheChange(
+    int shardId, RosterDelta.Edit<String> nodeIds, List<Roster.Reader> delayedReaders) {
+  public CacheChange(int shardId, RosterDelta.Edit<String> nodeIds) {
+    this(shardId, nodeIds, List.of());
+  }
+
   /** Skips added nodes that have been removed from the cluster, or are in the target already. */
   public void apply(ImageEditor editor) {
     Roster roster = editor.rosters.find(shardId);
@@ -23,7 +34,17 @@ public record CacheChange(int shardId, RosterDelta.Edit<String> nodeIds) {
         target.withCaches(
             new RosterDelta.Edit<>(addedIds, nodeIds.removed()).applyTo(target.caches()));
     if (!changed.equals(target)) {
-      editor.rosters.put(RosterDraft.replaceTarget(roster, changed));
+      roster = RosterDraft.replaceTarget(roster, changed);
     }
+    editor.rosters.put(
+        RosterDraft.addDelayedReaders(
+            roster,
+            delayedReaders.stream()
+                .filter(process -> isCurrent(process, editor.nodes.find(process.nodeId())))
+                .toList()));
+  }
+
+  private static boolean isCurrent(Roster.Reader process, @Nullable NodeInfo node) {
+    return node != null && node.live() && node.incarnation() == process.incarnation();
   }
 }

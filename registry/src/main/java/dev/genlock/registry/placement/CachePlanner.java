@@ -4,6 +4,7 @@ import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Adds and removes caches to match each keyspace's {@link CacheMode}. A node gains or loses all
@@ -68,14 +70,36 @@ final class CachePlanner {
     Set<String> joiningIds = new HashSet<>(draft.getJoiningCacheIds());
     layouts.forEach(
         (keyspaceId, layout) -> {
-          List<Roster> rosters = rostersByKeyspace.getOrDefault(keyspaceId, List.of());
+          Map<Boolean, List<Roster>> rostersByDelay =
+              rostersByKeyspace.getOrDefault(keyspaceId, List.of()).stream()
+                  .collect(Collectors.partitioningBy(Roster::isDelayed));
+          placeDelayedReplicas(
+              draft, load, rostersByDelay.getOrDefault(true, List.of()), joiningIds, nowNanos);
+          List<Roster> rosters = rostersByDelay.getOrDefault(false, List.of());
           switch (layout.cacheMode()) {
-            case ALL_NODES -> cacheOnAllNodes(draft, load, rosters, nodes, joiningIds, nowNanos);
+            case ALL_NODES, DELAYED ->
+                cacheOnAllNodes(draft, load, rosters, nodes, joiningIds, nowNanos);
             case HOT_SHARDS ->
                 rosters.forEach(roster -> resizeHotShard(draft, hotShards, roster, nowNanos));
             case NONE -> rosters.forEach(roster -> draft.removeCaches(roster, _ -> true));
           }
         });
+  }
+
+  /** A delayed shard needs its replicas whatever the demand, because its voters answer slowly. */
+  private void placeDelayedReplicas(
+      PlacementDraft draft,
+      ClusterLoad load,
+      List<Roster> rosters,
+      Set<String> joiningIds,
+      long nowNanos) {
+    if (rosters.isEmpty()) {
+      return;
+    }
+    Collection<NodeInfo> allNodes = draft.getImage().nodes().values();
+    VoterTier tier = VoterTier.select(allNodes, rosters.getFirst().target().voters().size());
+    rosters.forEach(roster -> draft.removeCaches(roster, tier.voterIds()::contains));
+    cacheOnAllNodes(draft, load, rosters, tier.listReplicaNodes(allNodes), joiningIds, nowNanos);
   }
 
   private void cacheOnAllNodes(
@@ -89,7 +113,8 @@ final class CachePlanner {
         rosters.stream()
             .filter(roster -> measureImbalanceNanos(roster, 1, nowNanos) >= ADD_DELAY_NANOS)
             .toList();
-    int readerCount = rosters.stream().mapToInt(roster -> roster.readers().size()).min().orElse(0);
+    int readerCount =
+        rosters.stream().mapToInt(roster -> roster.listServingReaders().size()).min().orElse(0);
     int maxJoiningCount = Math.max(MIN_JOINING_NODE_LIMIT, JOINERS_PER_READER * readerCount);
     for (NodeInfo node : nodes) {
       if (joiningIds.size() >= maxJoiningCount && !joiningIds.contains(node.id())) {

@@ -39,18 +39,24 @@ final class ClusterCapacity {
    * Returns whether the registry may start a reshard by itself. After a cancellation, a new attempt
    * without more memory would fail as the last did, or undo an operator's choice.
    */
-  boolean mayStartReshard(KeyspaceLoad measured, int shardCount) {
+  boolean mayStartReshard(KeyspaceLoad measured, KeyspaceLayout layout) {
     Reshard.Cancellation cancellation = measured.keyspace().cancelledReshard();
     return (cancellation == null
             || CapacityModel.sumMemoryLimits(image.nodes().values())
                 > cancellation.memoryLimitBytes())
-        && findShortage(measured, shardCount, CapacityModel.Limit.REDISTRIBUTION) == null;
+        && findShortage(
+                measured,
+                layout.shardCount(),
+                layout.isDelayed(),
+                CapacityModel.Limit.REDISTRIBUTION)
+            == null;
   }
 
   /** Explains why a second copy of the keyspace in {@code shardCount} shards does not fit. */
-  @Nullable String findShortage(KeyspaceLoad measured, int shardCount, CapacityModel.Limit limit) {
+  @Nullable String findShortage(
+      KeyspaceLoad measured, int shardCount, boolean isDelayed, CapacityModel.Limit limit) {
     int voterCount = measured.voterCount();
-    if (nodes.size() < voterCount || !hasFreeMemory(measured, shardCount, limit)) {
+    if (nodes.size() < voterCount || !hasFreeMemory(measured, shardCount, isDelayed, limit)) {
       return "the %d available store nodes have no room for %d more replicas of keyspace %d (%d bytes) in %d shards; add nodes"
           .formatted(
               nodes.size(),
@@ -67,11 +73,14 @@ final class ClusterCapacity {
   }
 
   /** The new replicas are spread evenly, so any node may receive the larger share. */
-  private boolean hasFreeMemory(KeyspaceLoad measured, int shardCount, CapacityModel.Limit limit) {
+  private boolean hasFreeMemory(
+      KeyspaceLoad measured, int shardCount, boolean isDelayed, CapacityModel.Limit limit) {
     long bytesPerNode =
-        measured.memoryBytes()
-            / shardCount
-            * Math.ceilDiv(shardCount * measured.voterCount(), nodes.size());
+        isDelayed
+            ? measured.memoryBytes()
+            : measured.memoryBytes()
+                / shardCount
+                * Math.ceilDiv(shardCount * measured.voterCount(), nodes.size());
     return nodes.stream()
         .allMatch(
             node ->

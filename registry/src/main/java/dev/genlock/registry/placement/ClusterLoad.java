@@ -1,5 +1,6 @@
 package dev.genlock.registry.placement;
 
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.control.NodeStatus;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,7 +31,10 @@ final class ClusterLoad {
   }
 
   private record Sample(
-      long takenNanos, Map<Integer, NodeStatus.Shard> counters, Map<Integer, Shard> replicas) {}
+      long takenNanos,
+      long epoch,
+      Map<Integer, NodeStatus.Shard> counters,
+      Map<Integer, Shard> replicas) {}
 
   private final Map<String, Sample> samples = new TreeMap<>();
   private final ToLongFunction<String> getMemoryUsedBytes;
@@ -57,7 +61,7 @@ final class ClusterLoad {
   /** Derives rates from the difference to the node's previous status. */
   void recordStatus(String nodeId, NodeStatus status, long nowNanos) {
     Sample previous = samples.get(nodeId);
-    Sample sample = new Sample(nowNanos, new HashMap<>(), new HashMap<>());
+    Sample sample = new Sample(nowNanos, status.epoch(), new HashMap<>(), new HashMap<>());
     for (NodeStatus.Shard counters : status.shards()) {
       NodeStatus.Shard before = previous == null ? null : previous.counters.get(counters.shardId());
       double readRate = 0;
@@ -88,6 +92,16 @@ final class ClusterLoad {
     if (samples.keySet().removeIf(isLive.negate())) {
       shards = null;
     }
+  }
+
+  /**
+   * Returns whether the node's current process has reported a delayed replica that answers reads.
+   */
+  boolean isServingDelayed(NodeInfo node, int shardId) {
+    Sample sample = samples.get(node.id());
+    NodeStatus.Shard counters =
+        sample == null || sample.epoch < node.incarnation() ? null : sample.counters.get(shardId);
+    return counters != null && counters.servingDelayed();
   }
 
   Shard getShard(int shardId) {

@@ -15,6 +15,7 @@ record KeyspaceLoad(
     Keyspace keyspace,
     int voterCount,
     boolean isCached,
+    boolean isDelayed,
     long memoryBytes,
     long byteCount,
     double readRate,
@@ -30,10 +31,15 @@ record KeyspaceLoad(
         keyspace,
         targets.getFirst().voters().size(),
         targets.stream().noneMatch(target -> target.caches().isEmpty()),
+        isDelayed(image, keyspace.shardIds()),
         shards.stream().mapToLong(ClusterLoad.Shard::memoryBytes).sum(),
         shards.stream().mapToLong(ClusterLoad.Shard::byteCount).sum(),
         shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum(),
         shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum());
+  }
+
+  static boolean isDelayed(ClusterImage image, List<Integer> shardIds) {
+    return Objects.requireNonNull(image.rosters().get(shardIds.getFirst())).isDelayed();
   }
 
   int getShardCount() {

@@ -56,6 +56,9 @@ final class KeyspacePolicy {
   /** Outlasts a bulk load, whose write rate says nothing about the keyspace's later needs. */
   private static final long COMPACT_GROWTH_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** Outlasts a pause of the reads, or the loss of a zone. */
+  private static final long UNDELAY_NANOS = TimeUnit.HOURS.toNanos(1);
+
   private final ClusterCapacity capacity;
   private final int nodeCount;
 
@@ -103,7 +106,7 @@ final class KeyspacePolicy {
               .noneMatch(
                   other -> (isRead(other) || !isRead(load)) && bySize.compare(other, load) > 0);
       KeyspaceLayout layout = computeLayout(load, fits, isLargest);
-      if (layout.cacheMode() == CacheMode.ALL_NODES) {
+      if (layout.cacheMode() == CacheMode.ALL_NODES || layout.isDelayed()) {
         usedBytes += addedBytes;
       }
       layouts.put(load.keyspace().id(), layout);
@@ -120,32 +123,64 @@ final class KeyspacePolicy {
    */
   private KeyspaceLayout computeLayout(KeyspaceLoad load, boolean fits, boolean isLargest) {
     Keyspace.Pin pin = load.keyspace().getPinOrNone();
+    CacheMode pinnedMode =
+        pin.cacheMode() == CacheMode.DELAYED ? CacheMode.ALL_NODES : pin.cacheMode();
     boolean isCompact =
-        pin.cacheMode() == null
+        pinnedMode == null
             ? fits && !(isLargest && (isLarge(load) || isOnAllNodes(load)))
-            : pin.cacheMode() == CacheMode.ALL_NODES;
+            : pinnedMode == CacheMode.ALL_NODES;
     CacheMode cacheMode =
-        pin.cacheMode() != null
-            ? pin.cacheMode()
+        pinnedMode != null
+            ? pinnedMode
             : isCompact && isWorthCaching(load) ? CacheMode.ALL_NODES : CacheMode.HOT_SHARDS;
     KeyspaceLayout layout =
         pin.shardCount() != null
             ? new KeyspaceLayout(pin.shardCount(), 0, cacheMode)
             : isCompact ? chooseCompactCount(load, cacheMode) : chooseSpreadCount(load, cacheMode);
+    layout = chooseDelay(load, layout, isCompact);
     int targetCount = load.keyspace().countTargetShards();
+    boolean needsReshard =
+        layout.shardCount() != targetCount || layout.isDelayed() != load.isDelayed();
     if (load.keyspace().reshard() != null
-        || (layout.shardCount() != targetCount
-            && !capacity.mayStartReshard(load, layout.shardCount()))) {
-      layout = new KeyspaceLayout(targetCount, 0, cacheMode);
+        || (needsReshard && !capacity.mayStartReshard(load, layout))) {
+      layout = new KeyspaceLayout(targetCount, 0, cacheMode, load.isDelayed());
+      needsReshard = false;
     }
     // Caches of shards that are about to be replaced would be copied twice.
     boolean awaitsReshard =
         load.keyspace().reshard() != null
-            || (layout.shardCount() != targetCount
-                && layout.reshardDelayNanos() <= SHRINK_BEFORE_CACHING_DELAY_NANOS);
+            || (needsReshard && layout.reshardDelayNanos() <= SHRINK_BEFORE_CACHING_DELAY_NANOS);
     return cacheMode == CacheMode.ALL_NODES && awaitsReshard && !load.isCached()
-        ? new KeyspaceLayout(layout.shardCount(), layout.reshardDelayNanos(), CacheMode.HOT_SHARDS)
+        ? new KeyspaceLayout(
+            layout.shardCount(),
+            layout.reshardDelayNanos(),
+            CacheMode.HOT_SHARDS,
+            layout.isDelayed())
         : layout;
+  }
+
+  /**
+   * Returns {@code layout}, delayed if it has caches on too many nodes. Only a reshard changes
+   * that.
+   */
+  private KeyspaceLayout chooseDelay(KeyspaceLoad load, KeyspaceLayout layout, boolean isCompact) {
+    CacheMode pinnedMode = load.keyspace().getPinOrNone().cacheMode();
+    boolean isDelayed =
+        pinnedMode == null
+            ? layout.cacheMode() == CacheMode.ALL_NODES
+                && nodeCount >= VoterTier.MIN_AUTOMATIC_NODE_COUNT
+            : pinnedMode == CacheMode.DELAYED
+                && (load.isDelayed() || nodeCount > load.voterCount());
+    if (isDelayed == load.isDelayed()) {
+      return new KeyspaceLayout(
+          layout.shardCount(), layout.reshardDelayNanos(), layout.cacheMode(), isDelayed);
+    }
+    boolean mayRecur = load.isDelayed() && pinnedMode == null && isCompact;
+    return new KeyspaceLayout(
+        layout.shardCount(),
+        mayRecur ? UNDELAY_NANOS : SHRINK_BEFORE_CACHING_DELAY_NANOS,
+        layout.cacheMode(),
+        isDelayed);
   }
 
   /** Caches spread the reads, so the count then only spreads the primaries' work. */

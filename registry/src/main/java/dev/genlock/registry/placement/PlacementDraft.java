@@ -61,7 +61,7 @@ final class PlacementDraft {
       }
       findJoiningVoters(roster, roster.target()).forEach(id -> countVoterCopy(roster, id));
       for (String nodeId : roster.target().caches()) {
-        if (roster.findReader(nodeId) == null && health.isLive(nodeId)) {
+        if (roster.isJoining(nodeId) && health.isLive(nodeId)) {
           countCacheCopy(roster, nodeId);
         }
       }
@@ -165,7 +165,31 @@ final class PlacementDraft {
                             expected.caches(), target.caches(), Comparator.naturalOrder())));
           }
         });
+    for (Roster roster : image.rosters().values()) {
+      List<Roster.Reader> readers = listNewDelayedReaders(roster);
+      if (!readers.isEmpty()) {
+        result
+            .cacheChanges()
+            .add(
+                new CacheChange(
+                    roster.shardId(), new RosterDelta.Edit<>(List.of(), List.of()), readers));
+      }
+    }
     return result;
+  }
+
+  /** Returns the delayed replicas that answer reads, and that clients do not know yet. */
+  private List<Roster.Reader> listNewDelayedReaders(Roster roster) {
+    return !roster.isDelayed()
+        ? List.of()
+        : roster.target().caches().stream()
+            .filter(roster::isJoining)
+            .map(image.nodes()::get)
+            .filter(
+                node ->
+                    node != null && node.live() && load.isServingDelayed(node, roster.shardId()))
+            .map(node -> new Roster.Reader(node.id(), node.incarnation()))
+            .toList();
   }
 
   /** Returns the live voters of {@code target} that still need a copy of the shard. */

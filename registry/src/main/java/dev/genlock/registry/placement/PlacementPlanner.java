@@ -100,7 +100,9 @@ public final class PlacementPlanner {
     }
     plannedNanos = nowNanos;
     long replicaCount =
-        image.rosters().values().stream().mapToLong(roster -> roster.readers().size()).sum();
+        image.rosters().values().stream()
+            .mapToLong(roster -> roster.readers().size() + roster.listDelayedReaders().size())
+            .sum();
     if (nowNanos - sampledNanos
         >= Math.max(SAMPLING_INTERVAL_NANOS, replicaCount * SAMPLING_INTERVAL_PER_REPLICA_NANOS)) {
       sampledNanos = nowNanos;

@@ -64,7 +64,10 @@ final class ReshardPlanner {
               && areReady(reshard.idleShardIds(), reshard, nowNanos);
       Reshard.Phase next =
           switch (reshard.phase()) {
-            case COPYING -> ready ? Reshard.Phase.SEALED : Reshard.Phase.COPYING;
+            case COPYING ->
+                ready && haveDelayedReaders(image, reshard.idleShardIds())
+                    ? Reshard.Phase.SEALED
+                    : Reshard.Phase.COPYING;
             case SEALED ->
                 ready && isProgressRecorded.test(keyspace)
                     ? Reshard.Phase.SWITCHED
@@ -101,7 +104,8 @@ final class ReshardPlanner {
     ReshardStep start = null;
     for (Keyspace keyspace : image.keyspaces().values()) {
       KeyspaceLayout layout = Objects.requireNonNull(layouts.get(keyspace.id()));
-      if (layout.shardCount() == keyspace.countTargetShards()) {
+      if (layout.shardCount() == keyspace.countTargetShards()
+          && layout.isDelayed() == KeyspaceLoad.isDelayed(image, keyspace.shardIds())) {
         mismatches.remove(keyspace.id());
         continue;
       }
@@ -113,7 +117,10 @@ final class ReshardPlanner {
       if (start == null && !isRunning && nowNanos - mismatch.sinceNanos >= mismatch.delayNanos) {
         start =
             new ReshardStep.Start(
-                keyspace.id(), keyspace.shardIds().getFirst(), layout.shardCount());
+                keyspace.id(),
+                keyspace.shardIds().getFirst(),
+                layout.shardCount(),
+                layout.isDelayed());
       }
     }
     return start;
@@ -131,10 +138,11 @@ final class ReshardPlanner {
           KeyspaceLoad.measure(image, load, keyspace).memoryBytes() / reshard.idleShardIds().size();
       for (int shardId : reshard.idleShardIds()) {
         long missingBytes = Math.max(0, shardBytes - load.getShard(shardId).memoryBytes());
-        for (String nodeId :
-            Objects.requireNonNull(image.rosters().get(shardId)).target().voters()) {
-          bytesByNode.merge(nodeId, missingBytes, Long::sum);
-        }
+        Roster roster = Objects.requireNonNull(image.rosters().get(shardId));
+        Stream.concat(
+                roster.target().voters().stream(),
+                roster.isDelayed() ? roster.target().caches().stream() : Stream.empty())
+            .forEach(nodeId -> bytesByNode.merge(nodeId, missingBytes, Long::sum));
       }
     }
     return bytesByNode;
@@ -170,15 +178,26 @@ final class ReshardPlanner {
                 .formatted(other.id(), other.countTargetShards()));
       }
     }
+    KeyspaceLoad measured = KeyspaceLoad.measure(image, load, keyspace);
     String shortage =
         capacity.findShortage(
-            KeyspaceLoad.measure(image, load, keyspace),
-            shardCount,
-            CapacityModel.Limit.BACKGROUND);
+            measured, shardCount, measured.isDelayed(), CapacityModel.Limit.BACKGROUND);
     if (shortage != null) {
       throw GenlockException.limitExceeded(shortage);
     }
-    return new ReshardStep.Start(keyspaceId, keyspace.shardIds().getFirst(), shardCount);
+    return new ReshardStep.Start(
+        keyspaceId, keyspace.shardIds().getFirst(), shardCount, measured.isDelayed());
+  }
+
+  /** Returns whether half of each shard's live delayed replicas answer reads. */
+  private static boolean haveDelayedReaders(ClusterImage image, List<Integer> shardIds) {
+    return shardIds.stream()
+        .map(id -> Objects.requireNonNull(image.rosters().get(id)))
+        .filter(Roster::isDelayed)
+        .allMatch(
+            roster ->
+                2L * roster.listDelayedReaders().size()
+                    >= roster.target().caches().stream().filter(image::isLive).count());
   }
 
   /** Returns whether every process that may have read an old shard has acknowledged the switch. */
@@ -189,8 +208,10 @@ final class ReshardPlanner {
       Stream<Roster.Reader> departing =
           roster.departing().stream()
               .map(member -> new Roster.Reader(member.nodeId(), member.incarnation()));
-      if (!Stream.concat(roster.readers().stream(), departing)
-          .allMatch(process -> hasAcknowledged.test(process, reshard.phaseEpoch()))) {
+      // Delayed replicas acknowledge nothing, so their leases must end.
+      if (roster.isDelayed()
+          || !Stream.concat(roster.readers().stream(), departing)
+              .allMatch(process -> hasAcknowledged.test(process, reshard.phaseEpoch()))) {
         return false;
       }
     }

@@ -13,7 +13,8 @@ public sealed interface ReshardStep {
   void apply(ImageEditor editor, int replicationFactor, int lastShardId);
 
   /** Creates the new shards, if the keyspace still has {@code firstOldShardId}. */
-  record Start(int keyspaceId, int firstOldShardId, int shardCount) implements ReshardStep {
+  record Start(int keyspaceId, int firstOldShardId, int shardCount, boolean isDelayed)
+      implements ReshardStep {
     @Override
     public void apply(ImageEditor editor, int replicationFactor, int lastShardId) {
       Keyspace keyspace = editor.keyspaces.find(keyspaceId);
@@ -25,7 +26,7 @@ public sealed interface ReshardStep {
       }
       List<Integer> newShardIds =
           ShardAllocator.createShards(
-              editor, keyspaceId, replicationFactor, lastShardId, shardCount);
+              editor, keyspaceId, replicationFactor, lastShardId, shardCount, isDelayed);
       editor.keyspaces.put(
           keyspace.withShards(
               keyspace.shardIds(),

@@ -33,7 +33,7 @@ public final class ShardAllocator {
               .formatted(replicationFactor, nodeCount));
     }
     int shardCount = KeyspacePolicy.getCompactShardCount(nodeCount);
-    return createShards(editor, keyspaceId, replicationFactor, lastShardId, shardCount);
+    return createShards(editor, keyspaceId, replicationFactor, lastShardId, shardCount, false);
   }
 
   /** Refuses a count that no keyspace may have. */
@@ -50,12 +50,26 @@ public final class ShardAllocator {
 
   /** The keyspace's existing shards are about to be replaced, so they do not count as load. */
   static List<Integer> createShards(
-      ImageEditor editor, int keyspaceId, int replicationFactor, int lastShardId, int shardCount) {
+      ImageEditor editor,
+      int keyspaceId,
+      int replicationFactor,
+      int lastShardId,
+      int shardCount,
+      boolean isDelayed) {
     SortedMap<Integer, Roster> rosters = editor.rosters.getAll();
     VoterLayout layout =
         new VoterLayout(
             editor.nodes.getAll().values(),
             rosters.values().stream().filter(roster -> roster.keyspaceId() != keyspaceId).toList());
+    List<String> replicaIds = List.of();
+    if (isDelayed) {
+      layout.markDelayed(keyspaceId, replicationFactor);
+      Collection<NodeInfo> nodes = editor.nodes.getAll().values();
+      replicaIds =
+          VoterTier.select(nodes, replicationFactor).listReplicaNodes(nodes).stream()
+              .map(NodeInfo::id)
+              .toList();
+    }
     int firstShardId = Math.max(lastShardId, rosters.isEmpty() ? 0 : rosters.lastKey()) + 1;
 
     List<Integer> shardIds = new ArrayList<>();
@@ -65,7 +79,10 @@ public final class ShardAllocator {
               Objects.requireNonNull(layout.completeSet(keyspaceId, List.of(), replicationFactor)));
       List<NodeInfo> members = nodeIds.stream().map(layout::getNode).toList();
       Roster.Target target =
-          new Roster.Target(layout.choosePrimary(keyspaceId, nodeIds), nodeIds, List.of());
+          new Roster.Target(
+              layout.choosePrimary(keyspaceId, nodeIds),
+              nodeIds,
+              replicaIds.stream().filter(id -> !nodeIds.contains(id)).toList());
       layout.addTarget(keyspaceId, target);
       editor.rosters.put(
           new Roster(
@@ -81,7 +98,9 @@ public final class ShardAllocator {
                   .map(node -> new Roster.Reader(node.id(), node.incarnation()))
                   .toList(),
               List.of(),
-              target));
+              target,
+              0,
+              isDelayed ? List.of() : null));
       shardIds.add(shardId);
     }
     return List.copyOf(shardIds);

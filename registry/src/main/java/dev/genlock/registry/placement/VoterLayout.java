@@ -7,18 +7,21 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the target voters and primaries of each node, and chooses the nodes of a replica set.
  *
- * <p>A choice prefers, in order: an unused zone, the fewest replicas of the keyspace, the nodes
- * that already share the most shards with the rest of the set, and the fewest replicas overall. The
- * third rule makes the same few sets recur within and across keyspaces, so that one node often
- * covers a whole vector and few combinations of failures can take all replicas of any shard.
+ * <p>A choice prefers, in order: an unused zone, the right tier, the fewest replicas of the
+ * keyspace, the nodes that already share the most shards with the rest of the set, and the fewest
+ * replicas overall. The third rule makes the same few sets recur within and across keyspaces, so
+ * that one node often covers a whole vector and few combinations of failures can take all replicas
+ * of any shard.
  */
 final class VoterLayout {
   private final List<NodeInfo> nodes;
@@ -27,6 +30,8 @@ final class VoterLayout {
   private final List<Map<Integer, Integer>> sharedShardCounts = new ArrayList<>();
   private final Map<Integer, int[]> voterCounts = new HashMap<>();
   private final Map<Integer, int[]> primaryCounts = new HashMap<>();
+  private final Set<Integer> delayedKeyspaceIds = new HashSet<>();
+  private @Nullable VoterTier tier;
   private final int[] totalVoterCounts;
   private final int[] totalPrimaryCounts;
 
@@ -44,6 +49,25 @@ final class VoterLayout {
       sharedShardCounts.add(new HashMap<>());
     }
     rosters.forEach(roster -> addTarget(roster.keyspaceId(), roster.target()));
+    rosters.stream()
+        .filter(Roster::isDelayed)
+        .forEach(roster -> markDelayed(roster.keyspaceId(), roster.target().voters().size()));
+  }
+
+  /** Makes the keyspace prefer the {@link VoterTier}, and the undelayed ones avoid it. */
+  void markDelayed(int keyspaceId, int replicationFactor) {
+    delayedKeyspaceIds.add(keyspaceId);
+    if (tier == null) {
+      tier = VoterTier.select(nodes, replicationFactor);
+    }
+  }
+
+  boolean suitsTier(int keyspaceId, String nodeId) {
+    return tier == null || tier.suitsVoter(nodeId, delayedKeyspaceIds.contains(keyspaceId));
+  }
+
+  long countTierConflicts(int keyspaceId, List<String> nodeIds) {
+    return nodeIds.stream().filter(id -> !suitsTier(keyspaceId, id)).count();
   }
 
   /** Returns true if {@code node} may receive replicas. */
@@ -116,6 +140,12 @@ final class VoterLayout {
         }
         int order =
             best < 0 ? -1 : zoneUseCounts[zoneIndexes[index]] - zoneUseCounts[zoneIndexes[best]];
+        order =
+            order != 0
+                ? order
+                : Boolean.compare(
+                    suitsTier(keyspaceId, nodes.get(best).id()),
+                    suitsTier(keyspaceId, nodes.get(index).id()));
         order = order != 0 ? order : counts[index] - counts[best];
         order = order != 0 ? order : affinities[best] - affinities[index];
         order = order != 0 ? order : totalVoterCounts[index] - totalVoterCounts[best];

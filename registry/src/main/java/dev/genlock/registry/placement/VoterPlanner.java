@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Moves voters off lost and draining nodes, spreads them over zones, and balances voters and
  * primaries within each keyspace.
  *
- * <p>A balancing move must lower the zone conflicts of its shard or the sum of the squared replica
- * counts, so the search ends. It moves a whole replica set where that is such an improvement, which
- * keeps the sets few when the cluster grows.
+ * <p>A balancing move must lower the zone or tier conflicts of its shard or the sum of the squared
+ * replica counts, so the search ends. It moves a whole replica set where that is such an
+ * improvement, which keeps the sets few when the cluster grows.
  */
 final class VoterPlanner {
   private final PlacementDraft draft;
@@ -96,11 +96,13 @@ final class VoterPlanner {
               keyspaceId,
               _ ->
                   assignable.stream()
+                      .filter(node -> layout.suitsTier(keyspaceId, node.id()))
                       .mapToInt(node -> layout.getVoterCount(keyspaceId, node.id()))
                       .min()
                       .orElse(0));
       boolean mayImprove =
-          target.voters().stream()
+          layout.countTierConflicts(keyspaceId, target.voters()) > 0
+              || target.voters().stream()
                   .anyMatch(id -> layout.getVoterCount(keyspaceId, id) > minimumCount + 1)
               || target.voters().stream().map(id -> layout.getNode(id).zone()).distinct().count()
                   < Math.min(zoneCount, target.voters().size());
@@ -117,6 +119,7 @@ final class VoterPlanner {
     int keyspaceId = roster.keyspaceId();
     Comparator<List<String>> byCost =
         Comparator.comparingInt(layout::countZoneConflicts)
+            .thenComparingLong(set -> layout.countTierConflicts(keyspaceId, set))
             .thenComparingLong(set -> getVoterCounts(keyspaceId, set).getSum());
     List<String> wholeSet = layout.completeSet(keyspaceId, List.of(), voters.size());
     if (wholeSet != null

@@ -14,6 +14,7 @@ public final class RosterDraft {
   final List<String> durable;
   final List<Roster.Departing> departing;
   long forcedRecoveryEpoch;
+  final List<Roster.Reader> delayedReaders;
   private final List<Roster.Reader> readers;
   private long term;
   private String primary;
@@ -31,6 +32,7 @@ public final class RosterDraft {
     recovering = roster.recovering();
     target = roster.target();
     forcedRecoveryEpoch = roster.forcedRecoveryEpoch();
+    delayedReaders = new ArrayList<>(roster.listDelayedReaders());
   }
 
   /** Returns the next version of {@code roster}, with another target. */
@@ -38,6 +40,15 @@ public final class RosterDraft {
     RosterDraft draft = new RosterDraft(roster);
     draft.target = target;
     return draft.build();
+  }
+
+  /** Returns {@code roster} with those of {@code processes} that are its delayed replicas. */
+  public static Roster addDelayedReaders(Roster roster, List<Roster.Reader> processes) {
+    RosterDraft draft = new RosterDraft(roster);
+    processes.stream()
+        .filter(process -> !roster.hasDelayedReader(process.nodeId()))
+        .forEach(draft.delayedReaders::add);
+    return draft.buildIfChanged();
   }
 
   /** Replaces the readers. Those that are removed become departing as of {@code epoch}. */
@@ -82,6 +93,14 @@ public final class RosterDraft {
         readers,
         departing,
         target,
-        forcedRecoveryEpoch);
+        forcedRecoveryEpoch,
+        original.isDelayed()
+            ? delayedReaders.stream().filter(this::isDelayedReplica).toList()
+            : null);
+  }
+
+  private boolean isDelayedReplica(Roster.Reader process) {
+    return target.hasCache(process.nodeId())
+        && voters.stream().noneMatch(voter -> voter.nodeId().equals(process.nodeId()));
   }
 }

@@ -78,6 +78,7 @@ public final class RosterRepair {
                             && draft.durable.contains(reader.nodeId())))
             .toList(),
         editor.getNextEpoch());
+    draft.delayedReaders.removeIf(reader -> !health.isCurrent(reader));
     return draft.buildIfChanged();
   }
 
@@ -169,6 +170,7 @@ public final class RosterRepair {
     draft.setReaders(List.of(), editor.getNextEpoch());
     draft.startTerm(survivor.id(), true);
     draft.forcedRecoveryEpoch = editor.getNextEpoch();
+    draft.delayedReaders.clear();
     editor.rosters.put(draft.build());
   }
 }

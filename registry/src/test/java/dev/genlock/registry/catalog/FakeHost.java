@@ -354,7 +354,17 @@ final class FakeHost implements CatalogHost, CommandHost {
       boolean leading = roster.primary().equals(nodeId);
       shards.add(
           new NodeStatus.Shard(
-              roster.shardId(), term, leading, 0, 0, 0, 0, erasedEpoch, null, latestRowMicros));
+              roster.shardId(),
+              term,
+              leading,
+              0,
+              0,
+              0,
+              0,
+              erasedEpoch,
+              null,
+              latestRowMicros,
+              false));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();

@@ -10,6 +10,6 @@ public final class SpreadShards {
   public static List<Integer> createShards(ImageEditor editor, int keyspaceId, int lastShardId) {
     int nodeCount = (int) ShardAllocator.countAssignable(editor.nodes.getAll().values());
     return ShardAllocator.createShards(
-        editor, keyspaceId, 3, lastShardId, KeyspacePolicy.getSpreadShardCount(nodeCount));
+        editor, keyspaceId, 3, lastShardId, KeyspacePolicy.getSpreadShardCount(nodeCount), false);
   }
 }

@@ -16,12 +16,14 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.EntryBudget;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.lease.ReferenceInterval;
+import dev.genlock.store.replication.DelayTimes;
 import dev.genlock.store.replication.Primary;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardLinks;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.TableCommand;
 import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -233,10 +235,14 @@ public final class Materializer {
     }
     WriteValidator.validate(write, keyspace, generations, session.getClusterTimeMicros());
     node.memory.checkWrite(writer.getState(), write);
+    ShardReplica replica = getReplica(writer);
     Write.Callback callback =
         (supersededRows, failure) -> {
           if (failure == null) {
-            onReply.accept(new ClientReply.Written(supersededRows, rounds.describeNextRound()));
+            replica.runWhenVisible(
+                () ->
+                    onReply.accept(
+                        new ClientReply.Written(supersededRows, describeNextRound(replica))));
           } else {
             onFailure.accept(failure);
           }
@@ -273,7 +279,9 @@ public final class Materializer {
           writers.values().stream()
               .filter(
                   writer ->
-                      writer.getState().isViewComplete(generation.id(), generation.backfillEpoch()))
+                      writer.getState().isViewComplete(generation.id(), generation.backfillEpoch())
+                          && getReplica(writer)
+                              .isVisible(TableCommand.Kind.COMPLETE_VIEW, generation.id()))
               .map(ShardWriter::getShardId)
               .toList();
       if (!shardIds.isEmpty()) {
@@ -288,6 +296,19 @@ public final class Materializer {
     // The jitter keeps the nodes from repeating their reports at the same time.
     earliestReportNanos = now + intervalNanos / 2 + loop.getRandom().nextLong(intervalNanos + 1);
     return completed;
+  }
+
+  private ShardReplica getReplica(ShardWriter writer) {
+    return Objects.requireNonNull(replicas.find(writer.getShardId()));
+  }
+
+  /** The rows of a delayed shard are visible once per interval, so clients send them as rarely. */
+  private ClientReply.NextRound describeNextRound(ShardReplica replica) {
+    return replica.getState().getReadSchedule() == null
+        ? rounds.describeNextRound()
+        : new ClientReply.NextRound(
+            (int) (DelayTimes.computeNextRoundDelay(loop.getNanoTime()) / 1000),
+            (int) (DelayTimes.INTERVAL_NANOS / 1000));
   }
 
   Collection<ShardWriter> getWriters() {
@@ -358,7 +379,11 @@ public final class Materializer {
     node.uncommittedBytes += byteCount;
   }
 
-  void reportBackfillsSoon() {
+  void reportBackfillsWhenVisible(ShardWriter writer) {
+    getReplica(writer).runWhenVisible(this::reportBackfillsSoon);
+  }
+
+  private void reportBackfillsSoon() {
     nextReportNanos = loop.getNanoTime();
     if (nextReportNanos - earliestReportNanos >= 0) {
       session.renewSoon();

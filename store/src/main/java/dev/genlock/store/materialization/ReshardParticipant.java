@@ -4,12 +4,15 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.NodeSession;
+import dev.genlock.store.replication.DelayTimes;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;
 import dev.genlock.store.replication.ShardLinks;
 import dev.genlock.store.state.BatchLimits;
-import java.util.random.RandomGenerator;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * This node's part in resharding. It runs an exporter for each old shard that it leads, writes what
@@ -27,7 +30,7 @@ public final class ReshardParticipant {
   private final Materializer materializer;
   private final NodeSession session;
   private final ShardLinks links;
-  private final RandomGenerator random;
+  private final EventLoop loop;
   private final BatchLimits limits;
   private final ExportBacklog backlog = new ExportBacklog();
   private long tickCount;
@@ -36,12 +39,12 @@ public final class ReshardParticipant {
       Materializer materializer,
       NodeSession session,
       ShardLinks links,
-      RandomGenerator random,
+      EventLoop loop,
       BatchLimits limits) {
     this.materializer = materializer;
     this.session = session;
     this.links = links;
-    this.random = random;
+    this.loop = loop;
     this.limits = limits;
   }
 
@@ -70,9 +73,21 @@ public final class ReshardParticipant {
       if (ready
           && writer.producer.hasExecutedImage()
           && (sealed || tickCount % REPORT_INTERVAL_TICKS == 0)) {
-        session.send(new NodeMessage.ReshardReady(writer.getShardId(), reshard.phaseEpoch()));
+        NodeMessage report =
+            new NodeMessage.ReshardReady(writer.getShardId(), reshard.phaseEpoch());
+        if (sealed && (isDelayed(keyspace.shardIds()) || isDelayed(reshard.idleShardIds()))) {
+          // Reads of the old and the new shards must return the same rows from the switch on.
+          DelayTimes.runAfterMaxDelay(loop, () -> session.send(report));
+        } else {
+          session.send(report);
+        }
       }
     }
+  }
+
+  private boolean isDelayed(List<Integer> shardIds) {
+    return Objects.requireNonNull(session.getImage().rosters().get(shardIds.getFirst()))
+        .isDelayed();
   }
 
   /** The sender repeats an import that is not acknowledged. */
@@ -118,7 +133,7 @@ public final class ReshardParticipant {
               reshard.idleShardIds(),
               session,
               links,
-              random,
+              loop.getRandom(),
               limits.chunkBytes(),
               backlog);
     }

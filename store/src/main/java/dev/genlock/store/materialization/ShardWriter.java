@@ -79,7 +79,7 @@ final class ShardWriter implements Primary.Listener {
     setUncommittedEntry(null);
     isCommitNotificationPending = true;
     if (producer.handleCommit()) {
-      materializer.reportBackfillsSoon();
+      materializer.reportBackfillsWhenVisible(this);
     }
     materializer.scheduleAfterCommit(this);
   }
@@ -102,7 +102,7 @@ final class ShardWriter implements Primary.Listener {
   }
 
   boolean hasWork() {
-    return primary.isIdle() && producer.hasWork() && !materializer.awaitsLayout();
+    return primary.mayAppend() && producer.hasWork() && !materializer.awaitsLayout();
   }
 
   boolean hasFullBatch(BatchLimits limits) {

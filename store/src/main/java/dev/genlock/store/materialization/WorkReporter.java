@@ -15,9 +15,11 @@ import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.ShardView;
+import dev.genlock.store.state.TableCommand;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,10 @@ final class WorkReporter {
       }
     }
     for (IndexedSource source : writer.producer.background.getSwitchedSources()) {
+      if (!Objects.requireNonNull(replicas.find(writer.getShardId()))
+          .isVisible(TableCommand.Kind.SWITCH_VERSION, source.getId())) {
+        continue;
+      }
       DataVersion version = source.served();
       ShardTable table = writer.getState().findTable(source.getId());
       long rowCount = table == null ? 0 : table.getRows().getRowCount();

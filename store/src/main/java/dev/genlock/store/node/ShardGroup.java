@@ -104,7 +104,7 @@ final class ShardGroup {
             node.entryBudget,
             memory.getGuard(),
             loopCount);
-    resharding = new ReshardParticipant(materializer, session, links, loop.getRandom(), limits);
+    resharding = new ReshardParticipant(materializer, session, links, loop, limits);
     generationComparator = new GenerationComparator(loop, session, replicas);
     service = new ShardService(handoff, session, replicas, materializer, limits);
   }

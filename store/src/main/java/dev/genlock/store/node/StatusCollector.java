@@ -53,11 +53,13 @@ final class StatusCollector {
               state.getTableByteCount(),
               state.getReadKeyCount(),
               state.getWrittenRowCount(),
-              state.getErasedEpoch(),
+              replica.getVisibleErasedEpoch(),
               Objects.equals(request.recoveredShardId(), state.getShardId())
+                      && !replica.isDelayedReplica()
                   ? replica.createReport(image)
                   : null,
-              state.getLatestRowMicros()));
+              state.getLatestRowMicros(),
+              replica.isServingDelayed()));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());

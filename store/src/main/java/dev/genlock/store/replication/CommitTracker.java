@@ -164,6 +164,10 @@ final class CommitTracker {
       appendEmptyEntry();
       return;
     }
+    Publisher publisher = replica.getPublisher();
+    if (publisher != null) {
+      publisher.recordDecision();
+    }
     planner.handleDecision();
     phase = Phase.AWAITING_CONFIRMATION;
     stalledTicks = 0;

@@ -2,6 +2,8 @@ package dev.genlock.store.replication;
 
 import static dev.genlock.core.image.LeaseTimes.MAX_RATE_RATIO;
 
+import dev.genlock.protocol.transport.EventLoop;
+
 /**
  * The delay between the commit of a delayed shard's entry and its <em>visibility time</em>, from
  * which reads return its rows. See journal/delayed-replicas.md.
@@ -39,8 +41,32 @@ public final class DelayTimes {
     return decisionNanos + DELAY_NANOS + Math.floorMod(-decisionNanos, INTERVAL_NANOS);
   }
 
+  /** Returns the time from {@code nowNanos} until half an interval before a visibility time. */
+  public static long computeNextRoundDelay(long nowNanos) {
+    return Math.floorMod(INTERVAL_NANOS / 2 - nowNanos, INTERVAL_NANOS);
+  }
+
   /** Returns the earliest visibility time that a commit at {@code commitNanos} permits. */
   static long computeFromCommit(long commitNanos) {
     return commitNanos + DELAY_NANOS - CONFIRMATION_NANOS;
+  }
+
+  static long getLater(long firstNanos, long secondNanos) {
+    return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
+  }
+
+  /** Runs {@code task} on {@code loop} once its clock shows {@code timeNanos}, possibly inline. */
+  public static void runAt(EventLoop loop, long timeNanos, Runnable task) {
+    long delayNanos = timeNanos - loop.getNanoTime();
+    if (delayNanos <= 0) {
+      task.run();
+    } else {
+      loop.schedule(delayNanos, () -> runAt(loop, timeNanos, task));
+    }
+  }
+
+  /** Runs {@code task} once every entry that has committed by now is visible. */
+  public static void runAfterMaxDelay(EventLoop loop, Runnable task) {
+    runAt(loop, loop.getNanoTime() + MAX_DELAY_NANOS, task);
   }
 }

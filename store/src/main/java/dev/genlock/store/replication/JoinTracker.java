@@ -133,6 +133,8 @@ final class JoinTracker {
     NodeInfo node = context.session.getImage().nodes().get(peer.nodeId());
     return node != null
         && node.live()
-        && (roster.target().contains(peer.nodeId()) || roster.findVoter(peer.nodeId()) != null);
+        && (roster.target().voters().contains(peer.nodeId())
+            || roster.hasSynchronousCache(peer.nodeId())
+            || roster.findVoter(peer.nodeId()) != null);
   }
 }

@@ -80,6 +80,8 @@ public final class PeerFrames {
   private static final byte PROXY_REQUEST = 48;
   private static final byte PROXY_REPLY = 49;
   private static final byte FRAGMENT = 50;
+  private static final byte POLL = 64;
+  private static final byte PUBLICATION = 65;
   private static final List<Forward.Content> FORWARD_CONTENTS =
       List.of(Forward.Content.ENTRIES, Forward.Content.NOTICE, Forward.Content.ACK);
 
@@ -132,11 +134,13 @@ public final class PeerFrames {
       case Append append -> {
         putHeader(APPEND, message).putLong(append.previousIndex()).putLong(append.previousTerm());
         output.putLong(append.commitIndex()).put(toByte(append.needsAck()));
-        output.putInt(append.entries().size());
-        for (LogEntry entry : append.entries()) {
-          putBytes(entry.getBytes());
-        }
+        putEntries(append.entries());
       }
+      case PeerMessage.Poll poll -> {
+        putHeader(POLL, message);
+        putPoll(poll);
+      }
+      case PeerMessage.Publication publication -> putPublication(publication);
       case Ack ack -> {
         putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
         output
@@ -355,6 +359,15 @@ public final class PeerFrames {
       case PROXY_REPLY -> new ProxyReply(input.getLong(), getBytes(input));
       case FRAGMENT ->
           new Fragment(shardId, input.getLong(), input.getInt(), input.getInt(), getBytes(input));
+      case POLL -> getPoll(shardId, input);
+      case PUBLICATION ->
+          new PeerMessage.Publication(
+              getPoll(shardId, input),
+              input.getLong(),
+              input.getLong(),
+              getTimedEntries(input),
+              input.get() != 0,
+              getEntries(input));
       case PING -> new Ping();
       case PONG -> new Pong();
       case FORWARD ->
@@ -377,6 +390,28 @@ public final class PeerFrames {
       witnesses.add(new CommitWitness(getText(input), input.getLong()));
     }
     return witnesses;
+  }
+
+  private static PeerMessage.Poll getPoll(int shardId, ByteBuffer input) {
+    return new PeerMessage.Poll(
+        shardId,
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong());
+  }
+
+  private static List<PeerMessage.TimedEntry> getTimedEntries(ByteBuffer input) {
+    List<PeerMessage.TimedEntry> entries = new ArrayList<>();
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      entries.add(
+          new PeerMessage.TimedEntry(
+              new LogEntry(getBytes(input)),
+              input.get() != 0 ? input.getLong() : null,
+              input.getLong()));
+    }
+    return entries;
   }
 
   private static List<LogEntry> getEntries(ByteBuffer input) {
@@ -426,6 +461,35 @@ public final class PeerFrames {
 
   private ByteBuffer putTime(ReferenceTime time) {
     return output.putLong(time.referenceId()).putLong(time.nanos());
+  }
+
+  private void putEntries(List<LogEntry> entries) {
+    output.putInt(entries.size());
+    for (LogEntry entry : entries) {
+      putBytes(entry.getBytes());
+    }
+  }
+
+  private void putPoll(PeerMessage.Poll poll) {
+    output.putLong(poll.forcedRecoveryEpoch()).putLong(poll.pollId()).putLong(poll.heldIndex());
+    output.putLong(poll.sentNanos()).putLong(poll.suspendedNanos());
+  }
+
+  private void putPublication(PeerMessage.Publication publication) {
+    putHeader(PUBLICATION, publication);
+    putPoll(publication.poll());
+    output.putLong(publication.timeNanos()).putLong(publication.suspendedNanos());
+    output.putInt(publication.entries().size());
+    for (PeerMessage.TimedEntry timed : publication.entries()) {
+      putBytes(timed.entry().getBytes());
+      output.put(toByte(timed.earliestNanos() != null));
+      if (timed.earliestNanos() != null) {
+        output.putLong(timed.earliestNanos());
+      }
+      output.putLong(timed.latestNanos());
+    }
+    output.put(toByte(publication.isComplete()));
+    putEntries(publication.undecided());
   }
 
   private void putBytes(byte[] bytes) {

@@ -216,6 +216,48 @@ public sealed interface PeerMessage {
   record ArchivePage(int shardId, long requestId, long archiveId, long nextCursor, byte[] rows)
       implements PeerMessage {}
 
+  /**
+   * A delayed replica asks a voter for the entries after {@code heldIndex}.
+   *
+   * @param sentNanos on the replica's monotonic clock, which {@code suspendedNanos} precede
+   */
+  record Poll(
+      int shardId,
+      long forcedRecoveryEpoch,
+      long pollId,
+      long heldIndex,
+      long sentNanos,
+      long suspendedNanos)
+      implements PeerMessage {}
+
+  /**
+   * A committed entry, with the bounds of its visibility time on the sender's monotonic clock.
+   *
+   * @param earliestNanos null unless the sender decided the entry
+   */
+  record TimedEntry(LogEntry entry, @Nullable Long earliestNanos, long latestNanos) {}
+
+  /**
+   * The answer to {@code poll}, made at {@code timeNanos} after suspensions of {@code
+   * suspendedNanos}.
+   *
+   * @param isComplete whether no later entry than these, other than the {@code undecided} ones, had
+   *     committed when the poll arrived
+   */
+  record Publication(
+      Poll poll,
+      long timeNanos,
+      long suspendedNanos,
+      List<TimedEntry> entries,
+      boolean isComplete,
+      List<LogEntry> undecided)
+      implements PeerMessage {
+    @Override
+    public int shardId() {
+      return poll.shardId();
+    }
+  }
+
   /** Fences a durable member during cold recovery and asks for the end of its log. */
   record LogQuery(int shardId, long term) implements PeerMessage {}
 

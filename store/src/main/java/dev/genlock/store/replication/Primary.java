@@ -56,6 +56,12 @@ public final class Primary implements ReplicaRole {
     return !closed && commitTracker.getPhase() == CommitTracker.Phase.IDLE;
   }
 
+  /** Returns whether the primary is idle, and its delayed replicas can take another entry. */
+  public boolean mayAppend() {
+    Publisher publisher = replica.getPublisher();
+    return isIdle() && (publisher == null || publisher.pacer.allowsEntry());
+  }
+
   /** Returns whether an entry of this term, and with it every earlier entry, has committed. */
   public boolean isEstablished() {
     return commitTracker.isEstablished();
@@ -156,7 +162,7 @@ public final class Primary implements ReplicaRole {
   /** Returns the current process of each node that must or should hold the log. */
   private Map<String, Roster.Reader> listPeers(Roster roster) {
     Set<String> nodeIds = new TreeSet<>(roster.target().voters());
-    nodeIds.addAll(roster.target().caches());
+    nodeIds.addAll(roster.listSynchronousCaches());
     roster.voters().forEach(voter -> nodeIds.add(voter.nodeId()));
     roster.readers().forEach(reader -> nodeIds.add(reader.nodeId()));
     roster.departing().forEach(member -> nodeIds.add(member.nodeId()));

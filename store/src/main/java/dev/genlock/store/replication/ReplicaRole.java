@@ -7,9 +7,10 @@ import java.util.Set;
  * What a replica does in one term.
  *
  * <p>Every term starts with a new {@link Follower}. If the term's roster appoints this process, a
- * {@link Primary} or a {@link ColdRecovery} replaces it. Only a higher term ends those two.
+ * {@link Primary} or a {@link ColdRecovery} replaces it. Only a higher term ends those two. A
+ * delayed replica is a {@link DelayedFollower} in all terms.
  */
-sealed interface ReplicaRole permits Follower, Primary, ColdRecovery {
+sealed interface ReplicaRole permits Follower, DelayedFollower, Primary, ColdRecovery {
   /** Takes the roster of a new image, in which the roster or a node may have changed. */
   void updateRoster(Roster roster);
 

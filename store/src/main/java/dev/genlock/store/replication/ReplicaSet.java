@@ -123,7 +123,11 @@ public final class ReplicaSet {
     Roster.Reader self = context.session.getSelf();
     return replicas.keySet().stream()
         .map(context.session.getImage().rosters()::get)
-        .anyMatch(roster -> roster != null && !roster.hasReader(self.nodeId(), self.incarnation()));
+        .anyMatch(
+            roster ->
+                roster != null
+                    && !roster.hasReader(self.nodeId(), self.incarnation())
+                    && !roster.hasDelayedReader(self.nodeId()));
   }
 
   /** Returns the fastest append to the disk since the last call, or {@link Long#MAX_VALUE}. */
@@ -226,6 +230,19 @@ public final class ReplicaSet {
     }
     if (!needsDisk && !mayServe && !roster.target().caches().contains(self.nodeId())) {
       remove(shardId);
+      return;
+    }
+    boolean isDelayedReplica = roster.isDelayed() && !needsDisk && !mayServe;
+    // A forced recovery issues the indexes of lost entries again.
+    if (current != null
+        && (current.isDelayedReplica() != isDelayedReplica
+            || (isDelayedReplica
+                && current.getRoster().forcedRecoveryEpoch() != roster.forcedRecoveryEpoch()))) {
+      remove(shardId);
+      current = null;
+    }
+    if (isDelayedReplica) {
+      getOrCreate(shardId, ReplicaKind.CACHE).updateDelayedRoster(roster);
       return;
     }
     if (current != null

@@ -22,6 +22,7 @@ public final class ReplicationMetrics {
   final Counter promises;
   final Counter rosterProposals;
   final Counter checkpoints;
+  final Counter publications;
 
   public ReplicationMetrics(MeterRegistry registry) {
     commits = registry.counter("genlock.store.commits");
@@ -41,5 +42,6 @@ public final class ReplicationMetrics {
     promises = registry.counter("genlock.store.witness.promises");
     rosterProposals = registry.counter("genlock.store.roster.proposals");
     checkpoints = registry.counter("genlock.store.checkpoints");
+    publications = registry.counter("genlock.store.publications");
   }
 }

@@ -81,7 +81,7 @@ final class RosterChange {
       durable.remove(nodeId);
     }
     // This also removes a cache that must become a voter. It joins again with the archives.
-    readers.keySet().removeIf(id -> !voters.containsKey(id) && !target.hasCache(id));
+    readers.keySet().removeIf(id -> !voters.containsKey(id) && !roster.hasSynchronousCache(id));
   }
 
   private @Nullable ProposeRoster toProposal(boolean mayHandOver) {

@@ -7,6 +7,7 @@ import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +22,7 @@ final class ShardLog {
   private final Runnable onStored;
   private final List<LogEntry> uncommitted = new ArrayList<>();
   private PendingKeys pendingKeys = PendingKeys.NONE;
+  private Consumer<LogEntry> commitListener = _ -> {};
   private ReplicaKind kind;
   private long commitIndex;
   private long commitTerm;
@@ -40,6 +42,11 @@ final class ShardLog {
     this.kind = kind;
     this.onStored = onStored;
     checkpoints = new ShardCheckpoints(state, context);
+  }
+
+  /** {@code listener} receives each committed entry before it is applied. */
+  void setCommitListener(Consumer<LogEntry> listener) {
+    commitListener = listener;
   }
 
   ReplicaKind getKind() {
@@ -168,6 +175,7 @@ final class ShardLog {
     while (commitIndex < index) {
       LogEntry entry = uncommitted.removeFirst();
       checkpoints.recordEntry(entry.getBytes().length);
+      commitListener.accept(entry);
       state.apply(entry);
       commitIndex++;
       commitTerm = entry.getTerm();

@@ -17,8 +17,10 @@ import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ReadSchedule;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.TableCommand;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -45,6 +47,10 @@ public final class ShardReplica {
   private final ArchiveRepairer archiveRepairer;
   private @Nullable Roster roster;
   private ReplicaRole role;
+
+  /** Set unless the shard is undelayed, or this is one of its delayed replicas. */
+  private @Nullable Publisher publisher;
+
   private long replicaId;
   private long term;
   private boolean mayHaveDiverged;
@@ -103,13 +109,73 @@ public final class ShardReplica {
    * reader.
    */
   public void awaitCommitted(Consumer<Boolean> callback) {
-    if (log.getLastIndex() == log.getCommitIndex() || isCurrent()) {
+    if (role instanceof DelayedFollower follower) {
+      follower.entries.awaitVisible(callback);
+    } else if (log.getLastIndex() == log.getCommitIndex() || isCurrent()) {
       callback.accept(true);
     } else if (isConfirmationLate()) {
       // Clients send pending keys to the primary. A refusal moves them to the other readers.
       callback.accept(false);
     } else {
       readBarrier.add(callback);
+    }
+  }
+
+  public boolean isDelayedReplica() {
+    return role instanceof DelayedFollower;
+  }
+
+  /** Returns whether this is a delayed replica that answers reads now. */
+  public boolean isServingDelayed() {
+    return role instanceof DelayedFollower follower && follower.entries.isServing();
+  }
+
+  /** Runs {@code task} once every read sees the entries that are applied now, possibly inline. */
+  public void runWhenVisible(Runnable task) {
+    if (publisher == null) {
+      task.run();
+    } else {
+      DelayTimes.runAt(context.loop, publisher.getVisibleNanos(), task);
+    }
+  }
+
+  /** Returns whether every read sees the applied commands of {@code kind} for {@code tableId}. */
+  public boolean isVisible(TableCommand.Kind kind, int tableId) {
+    return publisher == null
+        || publisher.areCommandsVisible(
+            command -> command.kind() == kind && command.tableId() == tableId);
+  }
+
+  /** Returns the epoch of the newest erasure whose rows no read returns, or 0. */
+  public long getVisibleErasedEpoch() {
+    return publisher == null ? state.getErasedEpoch() : publisher.getVisibleErasedEpoch();
+  }
+
+  /** Returns whether a forced recovery has lost an erasure or a switch that is not repeated yet. */
+  public boolean awaitsRecovery(ClusterImage image) {
+    return RecoveredState.isOutdated(image, getRoster(), state);
+  }
+
+  @Nullable Publisher getPublisher() {
+    return publisher;
+  }
+
+  /** Returns whether the tables hold only committed entries, and no part of a snapshot. */
+  boolean mayDonateSnapshot() {
+    Roster.Reader self = context.session.getSelf();
+    return role instanceof DelayedFollower follower
+        ? follower.entries.isReady()
+        : getRoster().hasReader(self.nodeId(), self.incarnation()) && !isReceivingSnapshot();
+  }
+
+  /** Makes a new replica a delayed one, or passes the roster to it. */
+  void updateDelayedRoster(Roster newRoster) {
+    roster = newRoster;
+    term = newRoster.term();
+    if (isDelayedReplica()) {
+      role.updateRoster(newRoster);
+    } else {
+      role = new DelayedFollower(this, context);
     }
   }
 
@@ -191,6 +257,11 @@ public final class ShardReplica {
       mayHaveDiverged = !isDurable && (roster != null || log.getLastIndex() > 0);
     }
     roster = newRoster;
+    if (newRoster.isDelayed() && publisher == null) {
+      publisher = new Publisher(this, context);
+      log.setCommitListener(publisher::recordEntry);
+      state.setReadSchedule(ReadSchedule.createForVoter(context.loop));
+    }
     if (newRoster.term() > term) {
       advanceTerm(newRoster.term(), newRoster.primary(), findPrimaryProcess(newRoster));
     }
@@ -244,6 +315,9 @@ public final class ShardReplica {
       role.tick(suspects);
     }
     snapshotDonor.tick();
+    if (publisher != null) {
+      publisher.tick();
+    }
     archiveRepairer.tick();
     if (isConfirmationLate()) {
       readBarrier.failAll();
@@ -255,7 +329,13 @@ public final class ShardReplica {
   }
 
   void receive(Roster.Reader sender, PeerMessage message) {
+    if (isDelayedReplica()
+        && !(message instanceof SnapshotRequest || message instanceof SnapshotEnd)) {
+      role.receive(sender, message);
+      return;
+    }
     switch (message) {
+      case PeerMessage.Poll poll when publisher != null -> publisher.handlePoll(sender, poll);
       case WitnessList list -> {
         if (witnessPoll.updateWitnesses(list)) {
           readBarrier.handleNewWitnesses();

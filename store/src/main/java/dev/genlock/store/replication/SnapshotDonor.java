@@ -102,12 +102,11 @@ final class SnapshotDonor {
 
   private void tryStartTransfer(SnapshotRequest request) {
     Roster roster = replica.getRoster();
-    Roster.Reader self = context.session.getSelf();
+
     ShardLog log = replica.getLog();
     if (replica.getTerm() == request.term()
         && roster.term() == request.term()
-        && roster.hasReader(self.nodeId(), self.incarnation())
-        && !replica.isReceivingSnapshot()
+        && replica.mayDonateSnapshot()
         && context.tryStartTransfer(ReplicaKind.CACHE)) {
       StateScan scan =
           new StateScan(replica.getState(), log.getCommitIndex(), log.getCommitTerm(), false);

@@ -3,6 +3,7 @@ package dev.genlock.store.replication;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
 import dev.genlock.store.replication.PeerMessage.SnapshotRequest;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,8 @@ final class SnapshotFetcher {
   /** The primary is busy already, but may be the only reader that this node reaches. */
   private String chooseDonor() {
     Roster roster = replica.getRoster();
-    List<Roster.Reader> readers = roster.readers();
+    List<Roster.Reader> readers = new ArrayList<>(roster.readers());
+    readers.addAll(roster.listDelayedReaders());
     int offset = context.loop.getRandom().nextInt(Math.max(1, readers.size()));
     for (int index = 0; index < readers.size(); index++) {
       String nodeId = readers.get((offset + index) % readers.size()).nodeId();

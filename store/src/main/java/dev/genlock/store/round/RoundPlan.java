@@ -84,7 +84,9 @@ public final class RoundPlan {
     for (Roster roster : image.rosters().values()) {
       Roster.Target target = roster.target();
       int memberCount =
-          Math.max(roster.readers().size(), target.voters().size() + target.caches().size());
+          Math.max(
+              roster.readers().size(),
+              target.voters().size() + roster.listSynchronousCaches().size());
       if (memberCount > target.voters().size() && memberCount - 1 > budget.maxDirectPeerCount()) {
         relayedRosters.put(roster.shardId(), roster);
         primaryIds.add(roster.primary());

@@ -362,7 +362,7 @@ public final class ClientService {
         () -> {
           queuedBytes.addAndGet(-ClientConnection.PAGE_COST_BYTES);
           try {
-            reply.accept(answer.apply(shard));
+            shard.sendWhenVisible(shardId, answer.apply(shard), reply);
           } catch (GenlockException e) {
             fail.accept(e);
           }

@@ -36,7 +36,8 @@ record ClientTopology(ClusterImage image, Map<String, CacheLocation> caches) {
 
   private static void addCaches(
       int keyspaceId, List<Roster> rosters, Map<String, CacheLocation> caches) {
-    List<Roster.Reader> common = rosters.isEmpty() ? List.of() : rosters.get(0).readers();
+    List<Roster.Reader> common =
+        rosters.isEmpty() ? List.of() : rosters.get(0).listServingReaders();
     for (Roster roster : rosters) {
       List<Roster.Reader> missing = compareReaders(common, roster).removed();
       common = new RosterDelta.Edit<>(List.of(), missing).applyTo(common);
@@ -53,7 +54,7 @@ record ClientTopology(ClusterImage image, Map<String, CacheLocation> caches) {
 
   private static RosterDelta.Edit<Roster.Reader> compareReaders(
       List<Roster.Reader> readers, Roster roster) {
-    return RosterDelta.Edit.between(readers, roster.readers(), Roster.READER_ORDER);
+    return RosterDelta.Edit.between(readers, roster.listServingReaders(), Roster.READER_ORDER);
   }
 
   private static CacheLocation getOrCreate(

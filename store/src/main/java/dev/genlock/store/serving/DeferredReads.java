@@ -5,8 +5,10 @@ import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.NodeSession;
+import dev.genlock.store.replication.DelayTimes;
 import dev.genlock.store.state.ShardState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -187,7 +189,20 @@ final class DeferredReads {
     private void sendReply(byte[] frame, int offset, int length) {
       pinnedShards.forEach(ShardState::unpinRows);
       waitingBytes.addAndGet(-request.length - OVERHEAD_BYTES);
-      destination.send(frame, offset, length);
+      if (awaitedShards.stream()
+          .map(ShardState::getReadSchedule)
+          .noneMatch(schedule -> schedule != null && schedule.isVoter())) {
+        destination.send(frame, offset, length);
+        return;
+      }
+      byte[] reply = Arrays.copyOfRange(frame, offset, offset + length);
+      waitingBytes.addAndGet(length);
+      DelayTimes.runAfterMaxDelay(
+          owner.getLoop(),
+          () -> {
+            waitingBytes.addAndGet(-length);
+            destination.send(reply, 0, length);
+          });
     }
   }
 }

@@ -265,7 +265,7 @@ final class ReadExecutor {
   private static String describeError(ErrorCode code) {
     return switch (code) {
       case ROUTE_UNKNOWN -> "the route is not admitted, or one of its generations is not READY";
-      case NOT_READER -> "the node is not a reader of a requested shard";
+      case NOT_READER -> "the node is not a reader of a requested shard, or lags behind its voters";
       case LEASE_EXPIRED -> "the node has no lease from the registry";
       // Short, because it is sent over a saturated link.
       case OVERLOADED -> "link or read memory full";

@@ -8,6 +8,7 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ReadSchedule;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.Table;
@@ -58,6 +59,7 @@ final class ReadPlanner {
 
   private final ProjectorCache projectorCache = new ProjectorCache();
   private final List<ShardState> blockedShards = new ArrayList<>();
+  private final DelayCheck delayCheck = new DelayCheck();
   private int keysUntilSample;
   private int remainingProjectorCount;
 
@@ -171,23 +173,32 @@ final class ReadPlanner {
     boolean lacksView = false;
     boolean listsVersions = listsDataVersions[requestIndex];
     blockedShards.clear();
+    delayCheck.reset();
     for (int i = requestIndex == 0 ? 0 : lookupEnds[requestIndex - 1];
         i < lookupEnds[requestIndex];
         i++) {
       ShardState shard = shardStates[i];
       PendingKeys pending = shard.getPendingKeys();
       boolean isPending = pending.contains(sourceIds[i], hashes[i]) && !isCaughtUp.test(shard);
+      ReadSchedule schedule = shard.getReadSchedule();
+      boolean isHeld =
+          schedule != null
+              && delayCheck.holdsRow(schedule, shard, sourceIds[i], hashes[i], isCaughtUp);
       skipped[i] = isPending;
       lookups.setLoadsDataVersions(listsVersions || projectors[i].findAggregateSelection() != null);
       boolean isComplete =
           lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i]);
       lacksView |= !isComplete;
-      if (!isComplete || (isPending && (!skips || pending.holdsReads()))) {
+      if (!isComplete || isHeld || (isPending && (!skips || pending.holdsReads()))) {
         blockedShards.add(shard);
       }
       if (isPending) {
         lookups.clearLookup(i);
       }
+    }
+    if (delayCheck.hasExpired()) {
+      routes[requestIndex] = null;
+      return Plan.NOT_READER;
     }
     if (blockedShards.isEmpty()) {
       return Plan.PLANNED;

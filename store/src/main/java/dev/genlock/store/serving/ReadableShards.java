@@ -1,9 +1,7 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Roster;
-import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
@@ -28,9 +26,11 @@ public record ReadableShards(Map<Integer, ShardState> statesById, boolean awaits
     boolean live = image.isLive(self.nodeId());
     for (ShardReplica replica : replicas.getAll()) {
       Roster roster = image.rosters().get(replica.getState().getShardId());
-      if (live && roster != null && roster.readers().contains(self)) {
-        if (hasLostErasure(image, roster, replica.getState())
-            || hasLostSwitch(image, roster, replica.getState())) {
+      if (live && replica.isDelayedReplica()) {
+        // Its ReadSchedule says when.
+        readable.put(replica.getState().getShardId(), replica.getState());
+      } else if (live && roster != null && roster.readers().contains(self)) {
+        if (replica.awaitsRecovery(image)) {
           awaitsRecovery = true;
         } else {
           readable.put(roster.shardId(), replica.getState());
@@ -38,29 +38,5 @@ public record ReadableShards(Map<Integer, ShardState> statesById, boolean awaits
       }
     }
     return new ReadableShards(readable, awaitsRecovery);
-  }
-
-  /**
-   * Returns whether the shard lacks an erasure that may have been acknowledged before a recovery.
-   */
-  private static boolean hasLostErasure(ClusterImage image, Roster roster, ShardState state) {
-    return state.getErasedEpoch() < roster.forcedRecoveryEpoch()
-        && image.erasures().descendingMap().values().stream()
-            .mapToLong(Erasure::epoch)
-            .takeWhile(epoch -> epoch > state.getErasedEpoch())
-            .anyMatch(epoch -> epoch < roster.forcedRecoveryEpoch());
-  }
-
-  /** Returns whether the shard serves a data version that was replaced before a recovery. */
-  private static boolean hasLostSwitch(ClusterImage image, Roster roster, ShardState state) {
-    return roster.forcedRecoveryEpoch() > 0
-        && state.getSources().stream()
-            .anyMatch(
-                table -> {
-                  SourceGeneration source = image.sources().get(table.getId());
-                  return source != null
-                      && source.getSealedVersion().mayPrecedeRecovery(roster.forcedRecoveryEpoch())
-                      && source.getSealedVersion().tableId() != table.getVersionId();
-                });
   }
 }

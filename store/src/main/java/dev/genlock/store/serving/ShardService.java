@@ -64,6 +64,20 @@ public final class ShardService {
     }
   }
 
+  /**
+   * Passes on a reply with the rows of {@code shardId} once every read sees them, or newer ones.
+   */
+  void sendWhenVisible(int shardId, ClientReply.Body body, Consumer<ClientReply.Body> reply) {
+    ShardReplica replica = replicas.find(shardId);
+    // A scan's last page waits for the rows of the others too.
+    boolean endsOperation = !(body instanceof ClientReply.ScanPage page) || page.next() == null;
+    if (replica != null && endsOperation) {
+      replica.runWhenVisible(() -> reply.accept(body));
+    } else {
+      reply.accept(body);
+    }
+  }
+
   ClientReply.Positions readPositions(ClientRequest.ReadPositions read, ServingView view) {
     return PositionLookup.readPositions(
         read,

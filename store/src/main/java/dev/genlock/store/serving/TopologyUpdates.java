@@ -49,7 +49,8 @@ final class TopologyUpdates {
         return Urgency.URGENT;
       }
       RosterDelta.Edit<Roster.Reader> readers =
-          RosterDelta.Edit.between(before.readers(), after.readers(), Roster.READER_ORDER);
+          RosterDelta.Edit.between(
+              before.listServingReaders(), after.listServingReaders(), Roster.READER_ORDER);
       if (readers.removed().stream().anyMatch(reader -> image.isLive(reader.nodeId()))) {
         return Urgency.URGENT;
       }
@@ -79,7 +80,7 @@ final class TopologyUpdates {
   }
 
   private static boolean hasLiveReader(Roster roster, ClusterImage image) {
-    return roster.readers().stream().anyMatch(reader -> image.isLive(reader.nodeId()));
+    return roster.listServingReaders().stream().anyMatch(reader -> image.isLive(reader.nodeId()));
   }
 
   /** Returns the change of one collection, as clients see it through {@code project}. */

@@ -58,6 +58,7 @@ public final class ShardState {
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private final AtomicInteger pinCount = new AtomicInteger();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
+  private volatile @Nullable ReadSchedule readSchedule;
   private @Nullable Consumer<LogEntry> entryListener;
   private long pendingKeysEpoch;
   private boolean keepsArchives;
@@ -165,6 +166,15 @@ public final class ShardState {
   /** Thread-safe. */
   public void unpinRows() {
     pinCount.decrementAndGet();
+  }
+
+  /** Returns null unless the shard is delayed. Thread-safe. */
+  public @Nullable ReadSchedule getReadSchedule() {
+    return readSchedule;
+  }
+
+  public void setReadSchedule(ReadSchedule schedule) {
+    readSchedule = schedule;
   }
 
   public void setPendingKeys(PendingKeys keys) {

@@ -117,7 +117,8 @@ final class DelayModel {
     IntConsumer onValue =
         value -> {
           if (value < minValue) {
-            violation = "a read at %d ns returned %d after %d".formatted(startNanos, value, minValue);
+            violation =
+                "a read at %d ns returned %d after %d".formatted(startNanos, value, minValue);
           }
           completedValue = Math.max(completedValue, value);
         };

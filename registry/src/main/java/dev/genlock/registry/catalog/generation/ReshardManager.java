@@ -33,7 +33,11 @@ public final class ReshardManager {
     return keyspace.countTargetShards() == request.shardCount()
         ? null
         : new ReshardStep.Start(
-            keyspace.id(), keyspace.shardIds().getFirst(), request.shardCount());
+            keyspace.id(),
+            keyspace.shardIds().getFirst(),
+            request.shardCount(),
+            Objects.requireNonNull(image.rosters().get(keyspace.shardIds().getFirst()))
+                .isDelayed());
   }
 
   /** A concurrent change can void {@code start}. The checks of the retry then report the reason. */

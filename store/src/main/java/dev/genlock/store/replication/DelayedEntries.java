@@ -1,0 +1,174 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.lease.ReferenceInterval;
+import dev.genlock.store.replication.PeerMessage.TimedEntry;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ReadSchedule;
+import dev.genlock.store.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unapplied entries of a delayed replica. It applies each when its visibility time has
+ * certainly come, and holds the reads of its rows from when that time may have come.
+ *
+ * <p>A <em>closure</em> is a voter's statement that nothing else had committed when a poll arrived.
+ * No other entry is then visible within the minimum delay after the poll was sent.
+ */
+final class DelayedEntries {
+  private static final long READ_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long NOT_READY = Long.MAX_VALUE;
+
+  private final ShardState state;
+  private final ShardLog log;
+  private final EventLoop loop;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private EventLoop.@Nullable Timer timer;
+  private PendingKeys undecidedKeys = PendingKeys.NONE;
+
+  /** Until this time on the lease clock, no entry after the log is visible. */
+  private long closedNanos;
+
+  /** The same for all entries other than those of {@link #undecidedKeys}. */
+  private long deadlineNanos;
+
+  /** The tables are exact, and not ahead of their time, once this entry is applied. */
+  private long readyIndex = NOT_READY;
+
+  /** Entries with the same visibility time, which is on {@code clock}. */
+  private record Batch(
+      TimedEntry last, PendingKeys keys, ReferenceInterval clock, long closedNanos) {
+    long getEarliestNanos() {
+      Long earliestNanos = last.earliestNanos();
+      return earliestNanos == null || !clock.isBounded()
+          ? closedNanos
+          : DelayTimes.getLater(closedNanos, clock.getEarliestArrivalNanos(earliestNanos));
+    }
+
+    long getDueNanos() {
+      return clock.getLatestArrivalNanos(last.latestNanos());
+    }
+  }
+
+  private record Waiter(long arrivalNanos, Consumer<Boolean> callback) {}
+
+  DelayedEntries(ShardState state, ShardLog log, EventLoop loop) {
+    this.state = state;
+    this.log = log;
+    this.loop = loop;
+    reset();
+  }
+
+  /** Refuses reads until {@link #markReady}, and forgets the entries. */
+  void reset() {
+    ReadSchedule expired = ReadSchedule.createExpired(loop);
+    state.setReadSchedule(expired);
+    closedNanos = expired.deadlineNanos();
+    deadlineNanos = closedNanos;
+    undecidedKeys = PendingKeys.NONE;
+    readyIndex = NOT_READY;
+    batches.clear();
+    update();
+  }
+
+  boolean isReady() {
+    return log.getCommitIndex() >= readyIndex;
+  }
+
+  boolean isServing() {
+    return isReady() && !isExpired();
+  }
+
+  boolean isExpired() {
+    return loop.getLeaseNanoTime() - deadlineNanos >= 0;
+  }
+
+  /** Lets reads begin once the present log is applied, unless they have begun. */
+  void markReady() {
+    readyIndex = Math.min(readyIndex, log.getLastIndex());
+  }
+
+  /** Adds those of the consecutive {@code entries} that the log lacks. */
+  void addEntries(List<TimedEntry> entries, ReferenceInterval clock) {
+    List<LogEntry> batch = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      TimedEntry timed = entries.get(index);
+      if (timed.entry().getIndex() != log.getLastIndex() + 1) {
+        continue;
+      }
+      log.append(timed.entry());
+      batch.add(timed.entry());
+      TimedEntry next = index + 1 < entries.size() ? entries.get(index + 1) : null;
+      if (next == null
+          || next.latestNanos() != timed.latestNanos()
+          || !Objects.equals(next.earliestNanos(), timed.earliestNanos())) {
+        batches.add(new Batch(timed, PendingKeys.collect(batch), clock, closedNanos));
+        batch.clear();
+      }
+    }
+  }
+
+  /** Records the closure of a poll that was sent at {@code sentNanos} on the lease clock. */
+  void addClosure(long sentNanos, List<LogEntry> undecided) {
+    long endNanos = sentNanos + DelayTimes.MIN_DELAY_NANOS;
+    if (endNanos - deadlineNanos >= 0) {
+      deadlineNanos = endNanos;
+      undecidedKeys = PendingKeys.collect(undecided);
+    }
+    if (undecided.isEmpty()) {
+      closedNanos = DelayTimes.getLater(closedNanos, endNanos);
+    }
+  }
+
+  /** Passes true once every entry that may be visible now is applied, or false after a timeout. */
+  void awaitVisible(Consumer<Boolean> callback) {
+    waiters.add(new Waiter(loop.getLeaseNanoTime(), callback));
+    update();
+  }
+
+  /** Applies the entries that are due. It must follow each change of the entries or the clocks. */
+  void update() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    while (!batches.isEmpty() && loop.getNanoTime() - batches.getFirst().getDueNanos() >= 0) {
+      log.commit(batches.removeFirst().last.entry().getIndex());
+    }
+    if (!batches.isEmpty()) {
+      long delayNanos = Math.max(0, batches.getFirst().getDueNanos() - loop.getNanoTime());
+      timer = loop.schedule(delayNanos, this::update);
+    }
+    if (isReady()) {
+      List<ReadSchedule.Batch> waiting = new ArrayList<>(batches.size());
+      batches.forEach(
+          batch -> waiting.add(new ReadSchedule.Batch(batch.keys, batch.getEarliestNanos())));
+      state.setReadSchedule(
+          new ReadSchedule(
+              loop,
+              deadlineNanos,
+              waiting,
+              new ReadSchedule.Batch(undecidedKeys, closedNanos),
+              false));
+    }
+    releaseWaiters();
+  }
+
+  private void releaseWaiters() {
+    for (Waiter waiter; (waiter = waiters.peekFirst()) != null; ) {
+      boolean isCurrent =
+          batches.isEmpty() || waiter.arrivalNanos - batches.getFirst().getEarliestNanos() < 0;
+      if (!isCurrent && loop.getLeaseNanoTime() - waiter.arrivalNanos < READ_TIMEOUT_NANOS) {
+        return;
+      }
+      waiters.removeFirst().callback.accept(isCurrent);
+    }
+  }
+}

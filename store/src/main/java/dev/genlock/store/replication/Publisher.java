@@ -1,0 +1,261 @@
+package dev.genlock.store.replication;
+
+import static dev.genlock.store.replication.DelayTimes.INTERVAL_NANOS;
+import static dev.genlock.store.replication.DelayTimes.MAX_DELAY_NANOS;
+
+import dev.genlock.core.image.Roster;
+import dev.genlock.store.lease.Lease;
+import dev.genlock.store.replication.PeerMessage.Poll;
+import dev.genlock.store.replication.PeerMessage.Publication;
+import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
+import dev.genlock.store.replication.PeerMessage.TimedEntry;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.TableCommand;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's part in a delayed shard. It keeps each applied entry, with the bounds of its {@link
+ * DelayTimes visibility time}, until that time has passed, and answers the polls of the {@link
+ * DelayedFollower}s. It keeps no state that a commit waits for.
+ */
+final class Publisher {
+  /** The longest wait for the commit index, after which the reply names the undecided entries. */
+  private static final long BARRIER_TIMEOUT_NANOS = 30_000_000;
+
+  final PublicationPacer pacer;
+
+  private final ShardReplica replica;
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final ArrayDeque<Recent> recent = new ArrayDeque<>();
+  private @Nullable Decision decision;
+
+  /** The last entry before {@link #recent}, which is visible by {@link #baseVisibleNanos}. */
+  private long baseIndex;
+
+  private long baseVisibleNanos;
+  private long diskVersion = -1;
+
+  private record Decision(long term, long index, long timeNanos, long suspendedNanos) {}
+
+  /** {@code suspendedNanos} names the clock of the entry's earliest time. */
+  private record Recent(
+      TimedEntry timed, long appliedNanos, long suspendedNanos, long previousErasedEpoch) {}
+
+  Publisher(ShardReplica replica, ReplicaContext context) {
+    this.replica = replica;
+    this.context = context;
+    log = replica.getLog();
+    pacer = new PublicationPacer(context.loop);
+  }
+
+  /** This primary has decided its last entry, and has sent the decision to nobody yet. */
+  void recordDecision() {
+    long suspendedNanos = context.loop.getSuspendedNanos();
+    long nowNanos = context.loop.getNanoTime();
+    // Without the lease, a successor may have committed the entry earlier.
+    decision =
+        isReader(context.session.getLease())
+            ? new Decision(log.getLastTerm(), log.getLastIndex(), nowNanos, suspendedNanos)
+            : null;
+  }
+
+  /** Must precede the application of {@code entry}, which has committed. */
+  void recordEntry(LogEntry entry) {
+    long previousNanos = getVisibleNanos();
+    long nowNanos = context.loop.getNanoTime();
+    Decision own = decision;
+    boolean isOwn = own != null && own.index == entry.getIndex() && own.term == entry.getTerm();
+    Long earliestNanos = isOwn ? DelayTimes.computeFromDecision(own.timeNanos) : null;
+    long latestNanos =
+        earliestNanos == null
+            ? nowNanos + MAX_DELAY_NANOS
+            : DelayTimes.getLater(earliestNanos, DelayTimes.computeFromCommit(nowNanos));
+    recent.add(
+        new Recent(
+            new TimedEntry(entry, earliestNanos, DelayTimes.getLater(previousNanos, latestNanos)),
+            nowNanos,
+            isOwn ? own.suspendedNanos : 0,
+            replica.getState().getErasedEpoch()));
+    pacer.recordEntry(entry.getBytes().length);
+  }
+
+  /** Returns the time by which every applied entry is visible. */
+  long getVisibleNanos() {
+    followLog();
+    return recent.isEmpty() ? baseVisibleNanos : recent.getLast().timed.latestNanos();
+  }
+
+  /** Returns whether every applied command that {@code isSelected} accepts is visible. */
+  boolean areCommandsVisible(Predicate<TableCommand> isSelected) {
+    if (!removeVisibleEntries()) {
+      return false;
+    }
+    for (Recent item : recent) {
+      LogEntry entry = item.timed.entry();
+      for (int index = 0; index < entry.getCommandCount(); index++) {
+        if (isSelected.test(entry.getCommand(index))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the epoch of the newest erasure that is visible, or 0 if that is not known. */
+  long getVisibleErasedEpoch() {
+    if (!removeVisibleEntries()) {
+      return 0;
+    }
+    return recent.isEmpty()
+        ? replica.getState().getErasedEpoch()
+        : recent.getFirst().previousErasedEpoch;
+  }
+
+  void tick() {
+    removeVisibleEntries();
+    pacer.tick();
+  }
+
+  void handlePoll(Roster.Reader sender, Poll poll) {
+    Lease lease = context.session.getLease();
+    Roster roster = replica.getRoster();
+    if (poll.forcedRecoveryEpoch() != roster.forcedRecoveryEpoch()
+        || !isReader(lease)
+        || replica.awaitsRecovery(context.session.getImage())) {
+      return;
+    }
+    followLog();
+    if (roster.hasDelayedReader(sender.nodeId())) {
+      pacer.recordPoll(sender.nodeId(), isLagging(poll.heldIndex()));
+    }
+    new PollAnswer(sender.nodeId(), poll, lease).start();
+  }
+
+  /** Returns whether a replica with {@code heldIndex} has missed an entry for two intervals. */
+  private boolean isLagging(long heldIndex) {
+    long limitNanos = context.loop.getNanoTime() - 2 * INTERVAL_NANOS;
+    return heldIndex < baseIndex
+        || recent.stream()
+            .filter(item -> item.timed.entry().getIndex() > heldIndex)
+            .limit(1)
+            .anyMatch(item -> item.appliedNanos - limitNanos < 0);
+  }
+
+  /** Returns whether commits have waited for this process since {@code lease} was current. */
+  private boolean isReader(Lease lease) {
+    Roster.Reader self = context.session.getSelf();
+    return replica.getRoster().hasReader(self.nodeId(), self.incarnation())
+        && context.session.getImage().isLive(self.nodeId())
+        && lease.mayRead(context.loop.getLeaseNanoTime());
+  }
+
+  /** The entries of a checkpoint or snapshot have committed by now. */
+  private void followLog() {
+    if (diskVersion != log.getDiskVersion() || baseIndex + recent.size() != log.getCommitIndex()) {
+      diskVersion = log.getDiskVersion();
+      recent.clear();
+      baseIndex = log.getCommitIndex();
+      baseVisibleNanos = context.loop.getNanoTime() + MAX_DELAY_NANOS;
+    }
+  }
+
+  /** Returns whether the entries before the remaining ones are visible. */
+  private boolean removeVisibleEntries() {
+    followLog();
+    long nowNanos = context.loop.getNanoTime();
+    while (!recent.isEmpty() && nowNanos - recent.getFirst().timed.latestNanos() >= 0) {
+      baseVisibleNanos = recent.removeFirst().timed.latestNanos();
+      baseIndex++;
+    }
+    return nowNanos - baseVisibleNanos >= 0;
+  }
+
+  /** The one reply to a poll. */
+  private final class PollAnswer {
+    private final String nodeId;
+    private final Poll poll;
+    private final Lease lease;
+    private final long logVersion = log.getDiskVersion();
+    private boolean isAnswered;
+
+    PollAnswer(String nodeId, Poll poll, Lease lease) {
+      this.nodeId = nodeId;
+      this.poll = poll;
+      this.lease = lease;
+    }
+
+    void start() {
+      replica.awaitCommitted(this::answer);
+      if (!isAnswered) {
+        context.loop.schedule(BARRIER_TIMEOUT_NANOS, () -> answer(false));
+      }
+    }
+
+    /** {@code isCurrent} says that every entry that had committed before the poll is applied. */
+    private void answer(boolean isCurrent) {
+      if (isAnswered || logVersion != log.getDiskVersion()) {
+        return;
+      }
+      isAnswered = true;
+      followLog();
+      if (poll.heldIndex() < baseIndex) {
+        sendFromDisk();
+        return;
+      }
+      long nowNanos = context.loop.getNanoTime();
+      long suspendedNanos = context.loop.getSuspendedNanos();
+      List<TimedEntry> entries = new ArrayList<>();
+      int byteCount = 0;
+      for (Recent item : recent) {
+        TimedEntry timed = item.timed;
+        if (timed.entry().getIndex() > poll.heldIndex()
+            && byteCount < context.limits.catchUpBytes()) {
+          byteCount += timed.entry().getBytes().length;
+          // The clock has stood still since, so it is behind the one that the time refers to.
+          entries.add(
+              item.suspendedNanos == suspendedNanos
+                  ? timed
+                  : new TimedEntry(timed.entry(), null, timed.latestNanos()));
+        }
+      }
+      if (isReader(lease)) {
+        boolean isComplete = poll.heldIndex() + entries.size() >= log.getCommitIndex();
+        List<LogEntry> undecided =
+            isCurrent || !isComplete ? List.of() : log.getEntriesAfter(log.getCommitIndex());
+        send(new Publication(poll, nowNanos, suspendedNanos, entries, isComplete, undecided));
+      }
+    }
+
+    private void sendFromDisk() {
+      long visibleNanos = baseVisibleNanos;
+      context.disk.readEntries(
+          poll.shardId(),
+          poll.heldIndex() + 1,
+          baseIndex,
+          context.links.getCopyBudget().limitMessageBytes(context.limits.catchUpBytes()),
+          encodedEntries -> {
+            List<TimedEntry> entries =
+                encodedEntries.stream()
+                    .map(bytes -> new TimedEntry(new LogEntry(bytes), null, visibleNanos))
+                    .toList();
+            long nowNanos = context.loop.getNanoTime();
+            if (entries.isEmpty() || entries.stream().anyMatch(e -> e.entry().isOversized())) {
+              send(new SnapshotNeeded(poll.shardId(), 0, poll.heldIndex()));
+            } else if (logVersion == log.getDiskVersion()) {
+              long suspendedNanos = context.loop.getSuspendedNanos();
+              send(new Publication(poll, nowNanos, suspendedNanos, entries, false, List.of()));
+            }
+          });
+    }
+
+    private void send(PeerMessage message) {
+      context.metrics.publications.increment();
+      context.links.sendForRead(nodeId, message);
+    }
+  }
+}
