@@ -1,4 +1,6 @@
 package dev.genlock.harness.verify;
+import dev.genlock.core.image.CacheMode;
+import dev.genlock.core.image.Keyspace;
 
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
@@ -31,7 +33,7 @@ final class ClusterChanger implements AutoCloseable {
   private final TestBed testBed;
   private final LocalCluster cluster;
   private final RandomGenerator random;
-  private final GenlockClient client;
+  private final GenlockClient client; private boolean hasDelayedReplicas;
 
   /**
    * A change in progress.
@@ -64,7 +66,16 @@ final class ClusterChanger implements AutoCloseable {
     client.close();
   }
 
-  private Progress addStores() {
+  /** Returns once every keyspace has been resharded to delayed shards. */
+void delayKeyspaces() { hasDelayedReplicas = true;
+for (KeyspacesReply.Entry keyspace : waitUntilResharded()) {
+callUntilAccepted(new AdminRequest.PinKeyspace(keyspace.id(), new Keyspace.Pin(null, CacheMode.DELAYED)));
+waitForKeyspace("delayed shards", keyspace.id(), entry -> entry.delayed() && entry.reshardPhase() == null); } }
+
+/** Nodes outside the voter tier hold only delayed replicas. */
+private boolean isFilled(NodesReply.StoreNode node) { return node.voterCount() > 0 || (hasDelayedReplicas && node.cacheCount() > 0); }
+
+private Progress addStores() {
     if (testBed.listSpareIds().isEmpty()) {
       removeStores().finish().run();
     }
@@ -73,7 +84,7 @@ final class ClusterChanger implements AutoCloseable {
     waitForNodes(
         "a voter on one of " + nodeIds,
         nodeIds,
-        nodes -> nodes.anyMatch(node -> node.voterCount() > 0));
+        nodes -> nodes.anyMatch(this::isFilled));
     return new Progress(nodeIds.toString(), nodeIds, () -> waitUntilFilled(nodeIds));
   }
 
@@ -202,7 +213,7 @@ final class ClusterChanger implements AutoCloseable {
         new AdminRequest.GetNodes(),
         reply ->
             reply.shards().movingCount() == 0
-                && selectNodes(reply, nodeIds).filter(node -> node.voterCount() > 0).count()
+                && selectNodes(reply, nodeIds).filter(this::isFilled).count()
                     == nodeIds.size());
   }
 

@@ -1,4 +1,5 @@
 package dev.genlock.registry.roster;
+import java.util.stream.Stream;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
@@ -69,8 +70,7 @@ public final class ClusterSummary {
   }
 
   private static List<String> findCaches(Roster roster) {
-    return roster.readers().stream()
-        .map(Roster.Reader::nodeId)
+    return Stream.concat(roster.readers().stream(), roster.listDelayedReaders().stream()).map(Roster.Reader::nodeId)
         .filter(nodeId -> roster.findVoter(nodeId) == null)
         .toList();
   }

@@ -68,9 +68,7 @@ final class Publisher {
   void recordEntry(LogEntry entry) {
     long previousNanos = getVisibleNanos();
     long nowNanos = context.loop.getNanoTime();
-    Decision own = decision;
-    boolean isOwn = own != null && own.index == entry.getIndex() && own.term == entry.getTerm();
-    Long earliestNanos = isOwn ? DelayTimes.computeFromDecision(own.timeNanos) : null;
+    Decision own = decision != null && decision.index == entry.getIndex() && decision.term == entry.getTerm() ? decision : null; Long earliestNanos = own == null ? null : DelayTimes.computeFromDecision(own.timeNanos);
     long latestNanos =
         earliestNanos == null
             ? nowNanos + MAX_DELAY_NANOS
@@ -79,7 +77,7 @@ final class Publisher {
         new Recent(
             new TimedEntry(entry, earliestNanos, DelayTimes.getLater(previousNanos, latestNanos)),
             nowNanos,
-            isOwn ? own.suspendedNanos : 0,
+            own == null ? 0 : own.suspendedNanos,
             replica.getState().getErasedEpoch()));
     pacer.recordEntry(entry.getBytes().length);
   }
