@@ -39,7 +39,7 @@ public final class KeyspaceCommand {
             keyspace.id(),
             String.join(",", keyspace.entities()),
             keyspace.shardCount(),
-            keyspace.readerCount(),
+            keyspace.readerCount() + (keyspace.delayed() ? " delayed" : ""),
             keyspace.pin() == null ? null : keyspace.pin().describe(),
             keyspace.reshardPhase() == null
                 ? formatFailure(keyspace.reshardFailure())

@@ -1,4 +1,5 @@
 package dev.genlock.registry.placement;
+import dev.genlock.core.image.Roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,28 +45,23 @@ class CachePlacementTest {
       registry.loop.runUntil(
           120_000,
           () ->
-              Stream.of(COURIERS, RESTAURANTS, ZONES)
-                  .allMatch(id -> getReaderCounts(id).equals(Set.of(nodeCount))));
+              Stream.of(COURIERS, RESTAURANTS, ZONES).allMatch(this::isReadBesideAllCustomers));
 
       assertThat(getReaderCounts(CUSTOMERS)).containsOnly(3);
     }
   }
 
   @Test
-  void largeClusterReshardsOnlyTheLargestKeyspaceAndCachesTheOthersOnEveryNode() {
-    startCluster(60);
-    List<Integer> courierShardIds = registry.getImage().keyspaces().get(COURIERS).shardIds();
+  void largeClusterSpreadsTheLargestKeyspaceAndDelaysTheOthers() { startCluster(60);
 
-    registry.loop.runUntil(
-        20_000,
+ registry.loop.runUntil( 60_000,
         () ->
             getShardCount(CUSTOMERS) == 120
                 && Stream.of(COURIERS, RESTAURANTS, ZONES)
-                    .allMatch(id -> getReaderCounts(id).equals(Set.of(60))));
+                    .allMatch(id -> getReaderCounts(id).equals(Set.of(48))));
 
-    assertThat(courierShardIds)
-        .hasSize(8)
-        .isEqualTo(registry.getImage().keyspaces().get(COURIERS).shardIds());
+    assertThat(registry.getRosters().stream().filter(Roster::isDelayed).flatMap(roster -> roster.durable().stream()).distinct()).hasSize(12);
+assertThat(getShardCount(COURIERS)).isEqualTo(8);
     assertThat(getShardCount(RESTAURANTS)).isEqualTo(8);
     assertThat(getShardCount(ZONES)).isEqualTo(8);
   }
@@ -132,7 +128,16 @@ class CachePlacementTest {
         .hasMessageContaining("pinned to 8 shards");
   }
 
-  @Test
+  @Test void pinSwitchesBetweenDelayedAndSynchronousCaches() { startCluster(8);
+registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.DELAYED));
+registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(4)));
+
+registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.ALL_NODES));
+registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(8)));
+
+assertThat(registry.getRosters()).noneMatch(Roster::isDelayed); }
+
+@Test
   void doesNotCacheWhatIsUnreadOrMostlyWritten() {
     loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 1_000, 400_000));
     loads.put(RESTAURANTS, new FakeStoreNode.ShardLoad(200 * MIB, 0, 0));
@@ -244,14 +249,18 @@ class CachePlacementTest {
     return registry.getImage().keyspaces().get(keyspaceId).shardIds().size();
   }
 
-  private void setMemoryUse(long byteCount) {
+  private boolean isReadBesideAllCustomers(int keyspaceId) {
+List<Roster.Reader> customerReaders = registry.getRosters().stream().filter(roster -> roster.keyspaceId() == CUSTOMERS).flatMap(roster -> roster.readers().stream()).toList();
+return registry.getRosters().stream().filter(roster -> roster.keyspaceId() == keyspaceId).allMatch(roster -> roster.listServingReaders().containsAll(customerReaders)); }
+
+private void setMemoryUse(long byteCount) {
     registry.stores.values().forEach(store -> store.memoryUsedBytes = byteCount);
   }
 
   private Set<Integer> getReaderCounts(int keyspaceId) {
     return registry.getRosters().stream()
         .filter(roster -> roster.keyspaceId() == keyspaceId)
-        .map(roster -> roster.readers().size())
+        .map(roster -> roster.listServingReaders().size())
         .collect(Collectors.toSet());
   }
 }

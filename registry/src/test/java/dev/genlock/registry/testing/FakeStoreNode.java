@@ -184,7 +184,7 @@ public final class FakeStoreNode implements Connection {
     }
     Roster.Target target = roster.target();
     List<String> readers =
-        Stream.concat(target.voters().stream(), target.caches().stream()).sorted().toList();
+        Stream.concat(target.voters().stream(), roster.listSynchronousCaches().stream()).sorted().toList();
     boolean reached =
         roster.primary().equals(target.primary())
             && roster.durable().equals(target.voters())
@@ -229,10 +229,8 @@ public final class FakeStoreNode implements Connection {
     long nowNanos = registry.loop.getNanoTime();
     List<NodeStatus.Shard> shards = new ArrayList<>();
     for (Roster roster : image.rosters().values()) {
-      if (roster.hasReader(registration.nodeId(), incarnation)) {
-        ShardLoad load = getShardLoad.apply(roster);
-        long readCount =
-            load.readRate * (nowNanos - reportedNanos) / 1_000_000_000 / roster.readers().size();
+      boolean isDelayedReplica = roster.isDelayed() && roster.target().hasCache(registration.nodeId());
+if (isDelayedReplica || roster.hasReader(registration.nodeId(), incarnation)) { ShardLoad load = getShardLoad.apply(roster); long readCount = load.readRate * (nowNanos - reportedNanos) / 1_000_000_000 / (roster.readers().size() + roster.listDelayedReaders().size());
         long writtenCount = load.writeRate * (nowNanos - reportedNanos) / 1_000_000_000;
         shards.add(
             new NodeStatus.Shard(
@@ -242,8 +240,7 @@ public final class FakeStoreNode implements Connection {
                 0,
                 load.byteCount,
                 readKeyCounts.merge(roster.shardId(), readCount, Long::sum),
-                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum),
-                0));
+                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum), 0, null, null, isDelayedReplica));
       }
     }
     reportedNanos = nowNanos;
