@@ -41,7 +41,8 @@ class SimulationTest {
         .containsKeys(
             "roster.failover",
             "roster.cold_recovery",
-            "roster.cache_joined", "roster.delayed_replica_joined",
+            "roster.cache_joined",
+            "roster.delayed_replica_joined",
             "roster.replica_moved",
             "disk.unsynced_change_lost",
             "disk.torn_entry",

@@ -72,9 +72,12 @@ public final class VerifyCommand implements ToolCommand {
           "A new directory for the logs and histories. Default: a temporary one, kept only after a failure.")
   @Nullable Path outputDirectory;
 
-  @Option(names = "--delayed", description = "Give every keyspace delayed replicas first, as on 24 or more store nodes.") boolean hasDelayedReplicas;
+  @Option(
+      names = "--delayed",
+      description = "Give every keyspace delayed replicas first, as on 24 or more store nodes.")
+  boolean hasDelayedReplicas;
 
-@Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
+  @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
   boolean secure;
 
   @Option(names = NamespaceLauncher.OPTION, hidden = true)
@@ -140,7 +143,9 @@ public final class VerifyCommand implements ToolCommand {
                 Objects.requireNonNullElse(faults, List.of(Fault.values())),
                 Objects.requireNonNullElse(changes, defaultChanges),
                 Duration.ofSeconds(maxFaultSeconds),
-                secure, hasDelayedReplicas, directory,
+                secure,
+                hasDelayedReplicas,
+                directory,
                 obstacle),
             output::printMessage);
     output.printResult(report, () -> formatReport(report));

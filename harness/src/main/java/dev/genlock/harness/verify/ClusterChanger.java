@@ -1,10 +1,10 @@
 package dev.genlock.harness.verify;
-import dev.genlock.core.image.CacheMode;
-import dev.genlock.core.image.Keyspace;
 
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.CacheMode;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.launcher.cluster.Directories;
 import dev.genlock.launcher.cluster.LocalCluster;
@@ -33,7 +33,8 @@ final class ClusterChanger implements AutoCloseable {
   private final TestBed testBed;
   private final LocalCluster cluster;
   private final RandomGenerator random;
-  private final GenlockClient client; private boolean hasDelayedReplicas;
+  private final GenlockClient client;
+  private boolean hasDelayedReplicas;
 
   /**
    * A change in progress.
@@ -67,24 +68,30 @@ final class ClusterChanger implements AutoCloseable {
   }
 
   /** Returns once every keyspace has been resharded to delayed shards. */
-void delayKeyspaces() { hasDelayedReplicas = true;
-for (KeyspacesReply.Entry keyspace : waitUntilResharded()) {
-callUntilAccepted(new AdminRequest.PinKeyspace(keyspace.id(), new Keyspace.Pin(null, CacheMode.DELAYED)));
-waitForKeyspace("delayed shards", keyspace.id(), entry -> entry.delayed() && entry.reshardPhase() == null); } }
+  void delayKeyspaces() {
+    hasDelayedReplicas = true;
+    for (KeyspacesReply.Entry keyspace : waitUntilResharded()) {
+      callUntilAccepted(
+          new AdminRequest.PinKeyspace(keyspace.id(), new Keyspace.Pin(null, CacheMode.DELAYED)));
+      waitForKeyspace(
+          "delayed shards",
+          keyspace.id(),
+          entry -> entry.delayed() && entry.reshardPhase() == null);
+    }
+  }
 
-/** Nodes outside the voter tier hold only delayed replicas. */
-private boolean isFilled(NodesReply.StoreNode node) { return node.voterCount() > 0 || (hasDelayedReplicas && node.cacheCount() > 0); }
+  /** Nodes outside the voter tier hold only delayed replicas. */
+  private boolean isFilled(NodesReply.StoreNode node) {
+    return node.voterCount() > 0 || (hasDelayedReplicas && node.cacheCount() > 0);
+  }
 
-private Progress addStores() {
+  private Progress addStores() {
     if (testBed.listSpareIds().isEmpty()) {
       removeStores().finish().run();
     }
     List<String> nodeIds = testBed.listSpareIds();
     nodeIds.forEach(testBed::startSpare);
-    waitForNodes(
-        "a voter on one of " + nodeIds,
-        nodeIds,
-        nodes -> nodes.anyMatch(this::isFilled));
+    waitForNodes("a voter on one of " + nodeIds, nodeIds, nodes -> nodes.anyMatch(this::isFilled));
     return new Progress(nodeIds.toString(), nodeIds, () -> waitUntilFilled(nodeIds));
   }
 
@@ -213,8 +220,7 @@ private Progress addStores() {
         new AdminRequest.GetNodes(),
         reply ->
             reply.shards().movingCount() == 0
-                && selectNodes(reply, nodeIds).filter(this::isFilled).count()
-                    == nodeIds.size());
+                && selectNodes(reply, nodeIds).filter(this::isFilled).count() == nodeIds.size());
   }
 
   void waitForMoves() {

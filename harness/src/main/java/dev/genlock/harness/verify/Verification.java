@@ -44,7 +44,8 @@ public final class Verification {
       List<Fault> faults,
       List<ClusterChange> changes,
       Duration maxFaultDuration,
-      boolean secure, boolean hasDelayedReplicas,
+      boolean secure,
+      boolean hasDelayedReplicas,
       Path directory,
       @Nullable String namespaceObstacle) {}
 
@@ -162,7 +163,10 @@ public final class Verification {
             failures,
             () -> {
               Polling.waitFor(Duration.ofSeconds(workload.measurement().warmupSeconds()));
-              if (settings.hasDelayedReplicas()) { changer.delayKeyspaces(); } schedule.run(
+              if (settings.hasDelayedReplicas()) {
+                changer.delayKeyspaces();
+              }
+              schedule.run(
                   faults,
                   settings.changes(),
                   Duration.ofSeconds(workload.measurement().durationSeconds()));

@@ -1,10 +1,10 @@
 package dev.genlock.protocol.admin;
-import dev.genlock.core.image.Roster;
 
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
    * @param targetShardCount the shards that remain when the reshard, if any, has ended
    * @param reshardFailure why the last reshard was cancelled, until another one starts
    * @param readerCount the fewest readers of any shard that serves reads
- * @param delayed whether those shards are delayed
+   * @param delayed whether those shards are delayed
    */
   public record Entry(
       int id,
@@ -27,7 +27,8 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
       Reshard.@Nullable Phase reshardPhase,
       @Nullable String reshardFailure,
       int readerCount,
-      Keyspace.@Nullable Pin pin, boolean delayed) {}
+      Keyspace.@Nullable Pin pin,
+      boolean delayed) {}
 
   public static KeyspacesReply fromImage(ClusterImage image) {
     return new KeyspacesReply(
@@ -38,7 +39,8 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
   }
 
   private static Entry describeKeyspace(Keyspace keyspace, ClusterImage image) {
-    Reshard reshard = keyspace.reshard(); Roster firstRoster = image.rosters().get(keyspace.shardIds().get(0));
+    Reshard reshard = keyspace.reshard();
+    Roster firstRoster = image.rosters().get(keyspace.shardIds().get(0));
     return new Entry(
         keyspace.id(),
         keyspace.entities().stream().map(EntityDefinition::name).toList(),
@@ -51,6 +53,7 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
             .mapToInt(roster -> roster == null ? 0 : roster.listServingReaders().size())
             .min()
             .orElse(0),
-        keyspace.pin(), firstRoster != null && firstRoster.isDelayed());
+        keyspace.pin(),
+        firstRoster != null && firstRoster.isDelayed());
   }
 }

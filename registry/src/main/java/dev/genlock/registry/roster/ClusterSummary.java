@@ -1,5 +1,4 @@
 package dev.genlock.registry.roster;
-import java.util.stream.Stream;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what operators see of the nodes and rosters of an image. */
@@ -70,7 +70,8 @@ public final class ClusterSummary {
   }
 
   private static List<String> findCaches(Roster roster) {
-    return Stream.concat(roster.readers().stream(), roster.listDelayedReaders().stream()).map(Roster.Reader::nodeId)
+    return Stream.concat(roster.readers().stream(), roster.listDelayedReaders().stream())
+        .map(Roster.Reader::nodeId)
         .filter(nodeId -> roster.findVoter(nodeId) == null)
         .toList();
   }

@@ -1,11 +1,11 @@
 package dev.genlock.registry.placement;
-import dev.genlock.core.image.Roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
 import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.Collections;
@@ -44,24 +44,30 @@ class CachePlacementTest {
 
       registry.loop.runUntil(
           120_000,
-          () ->
-              Stream.of(COURIERS, RESTAURANTS, ZONES).allMatch(this::isReadBesideAllCustomers));
+          () -> Stream.of(COURIERS, RESTAURANTS, ZONES).allMatch(this::isReadBesideAllCustomers));
 
       assertThat(getReaderCounts(CUSTOMERS)).containsOnly(3);
     }
   }
 
   @Test
-  void largeClusterSpreadsTheLargestKeyspaceAndDelaysTheOthers() { startCluster(60);
+  void largeClusterSpreadsTheLargestKeyspaceAndDelaysTheOthers() {
+    startCluster(60);
 
- registry.loop.runUntil( 60_000,
+    registry.loop.runUntil(
+        60_000,
         () ->
             getShardCount(CUSTOMERS) == 120
                 && Stream.of(COURIERS, RESTAURANTS, ZONES)
                     .allMatch(id -> getReaderCounts(id).equals(Set.of(48))));
 
-    assertThat(registry.getRosters().stream().filter(Roster::isDelayed).flatMap(roster -> roster.durable().stream()).distinct()).hasSize(12);
-assertThat(getShardCount(COURIERS)).isEqualTo(8);
+    assertThat(
+            registry.getRosters().stream()
+                .filter(Roster::isDelayed)
+                .flatMap(roster -> roster.durable().stream())
+                .distinct())
+        .hasSize(12);
+    assertThat(getShardCount(COURIERS)).isEqualTo(8);
     assertThat(getShardCount(RESTAURANTS)).isEqualTo(8);
     assertThat(getShardCount(ZONES)).isEqualTo(8);
   }
@@ -128,16 +134,19 @@ assertThat(getShardCount(COURIERS)).isEqualTo(8);
         .hasMessageContaining("pinned to 8 shards");
   }
 
-  @Test void pinSwitchesBetweenDelayedAndSynchronousCaches() { startCluster(8);
-registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.DELAYED));
-registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(4)));
+  @Test
+  void pinSwitchesBetweenDelayedAndSynchronousCaches() {
+    startCluster(8);
+    registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.DELAYED));
+    registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(4)));
 
-registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.ALL_NODES));
-registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(8)));
+    registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.ALL_NODES));
+    registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(8)));
 
-assertThat(registry.getRosters()).noneMatch(Roster::isDelayed); }
+    assertThat(registry.getRosters()).noneMatch(Roster::isDelayed);
+  }
 
-@Test
+  @Test
   void doesNotCacheWhatIsUnreadOrMostlyWritten() {
     loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 1_000, 400_000));
     loads.put(RESTAURANTS, new FakeStoreNode.ShardLoad(200 * MIB, 0, 0));
@@ -250,10 +259,17 @@ assertThat(registry.getRosters()).noneMatch(Roster::isDelayed); }
   }
 
   private boolean isReadBesideAllCustomers(int keyspaceId) {
-List<Roster.Reader> customerReaders = registry.getRosters().stream().filter(roster -> roster.keyspaceId() == CUSTOMERS).flatMap(roster -> roster.readers().stream()).toList();
-return registry.getRosters().stream().filter(roster -> roster.keyspaceId() == keyspaceId).allMatch(roster -> roster.listServingReaders().containsAll(customerReaders)); }
+    List<Roster.Reader> customerReaders =
+        registry.getRosters().stream()
+            .filter(roster -> roster.keyspaceId() == CUSTOMERS)
+            .flatMap(roster -> roster.readers().stream())
+            .toList();
+    return registry.getRosters().stream()
+        .filter(roster -> roster.keyspaceId() == keyspaceId)
+        .allMatch(roster -> roster.listServingReaders().containsAll(customerReaders));
+  }
 
-private void setMemoryUse(long byteCount) {
+  private void setMemoryUse(long byteCount) {
     registry.stores.values().forEach(store -> store.memoryUsedBytes = byteCount);
   }
 

@@ -184,7 +184,9 @@ public final class FakeStoreNode implements Connection {
     }
     Roster.Target target = roster.target();
     List<String> readers =
-        Stream.concat(target.voters().stream(), roster.listSynchronousCaches().stream()).sorted().toList();
+        Stream.concat(target.voters().stream(), roster.listSynchronousCaches().stream())
+            .sorted()
+            .toList();
     boolean reached =
         roster.primary().equals(target.primary())
             && roster.durable().equals(target.voters())
@@ -229,8 +231,15 @@ public final class FakeStoreNode implements Connection {
     long nowNanos = registry.loop.getNanoTime();
     List<NodeStatus.Shard> shards = new ArrayList<>();
     for (Roster roster : image.rosters().values()) {
-      boolean isDelayedReplica = roster.isDelayed() && roster.target().hasCache(registration.nodeId());
-if (isDelayedReplica || roster.hasReader(registration.nodeId(), incarnation)) { ShardLoad load = getShardLoad.apply(roster); long readCount = load.readRate * (nowNanos - reportedNanos) / 1_000_000_000 / (roster.readers().size() + roster.listDelayedReaders().size());
+      boolean isDelayedReplica =
+          roster.isDelayed() && roster.target().hasCache(registration.nodeId());
+      if (isDelayedReplica || roster.hasReader(registration.nodeId(), incarnation)) {
+        ShardLoad load = getShardLoad.apply(roster);
+        long readCount =
+            load.readRate
+                * (nowNanos - reportedNanos)
+                / 1_000_000_000
+                / (roster.readers().size() + roster.listDelayedReaders().size());
         long writtenCount = load.writeRate * (nowNanos - reportedNanos) / 1_000_000_000;
         shards.add(
             new NodeStatus.Shard(
@@ -240,7 +249,11 @@ if (isDelayedReplica || roster.hasReader(registration.nodeId(), incarnation)) { 
                 0,
                 load.byteCount,
                 readKeyCounts.merge(roster.shardId(), readCount, Long::sum),
-                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum), 0, null, null, isDelayedReplica));
+                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum),
+                0,
+                null,
+                null,
+                isDelayedReplica));
       }
     }
     reportedNanos = nowNanos;

@@ -68,7 +68,11 @@ final class Publisher {
   void recordEntry(LogEntry entry) {
     long previousNanos = getVisibleNanos();
     long nowNanos = context.loop.getNanoTime();
-    Decision own = decision != null && decision.index == entry.getIndex() && decision.term == entry.getTerm() ? decision : null; Long earliestNanos = own == null ? null : DelayTimes.computeFromDecision(own.timeNanos);
+    Decision own =
+        decision != null && decision.index == entry.getIndex() && decision.term == entry.getTerm()
+            ? decision
+            : null;
+    Long earliestNanos = own == null ? null : DelayTimes.computeFromDecision(own.timeNanos);
     long latestNanos =
         earliestNanos == null
             ? nowNanos + MAX_DELAY_NANOS
