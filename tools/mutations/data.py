@@ -324,7 +324,7 @@ MUTATIONS = [
     ),
     Mutation(
         "erasure-after-recovery",
-        [("ReadableShards", "hasLostErasure(image, roster, replica.getState())", "false")],
+        [("RecoveredState", "hasLostErasure(image, roster, state)", "false")],
         "simulator",
         "ForcedRecoveryTest",
     ),

@@ -39,8 +39,7 @@ offerLoad(1500, 0); writeMillis.clear(); }
     offerLoad(3000, 0);
     getStore(5).crash(false, DOWN_NANOS);
     offerLoad(3000, 0);
-    runUntil(() -> hasDelayedReaders(3));
-    for (int voter = 1; voter <= 3; voter++) {
+    offerLoad(13_000, 0); assertThat(hasDelayedReaders(3)).isTrue(); for (int voter = 1; voter <= 3; voter++) {
       cluster.network.slowDown(
           getStore(voter).getHost(), getStore(6).getHost(), DOWN_NANOS, 700_000_000);
     }

@@ -1,0 +1,46 @@
+"""Delayed replicas. DelayModelTest removes the same rules from a model."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "delayed-acknowledgement",
+        [("ShardReplica", "publisher.getVisibleNanos(), task", "context.loop.getNanoTime(), task")],
+    ),
+    Mutation(
+        "delayed-voter-read", [("DeferredReads", "schedule != null && schedule.isVoter()", "false")]
+    ),
+    Mutation("delayed-closure", [("ReadPlanner", "delayCheck.hasExpired()", "false")]),
+    Mutation(
+        "delayed-hold",
+        [("DelayCheck", "schedule.isDue(arrivalNanos, sourceId, keyHash)", "schedule.isVoter()")],
+    ),
+    Mutation(
+        "delayed-undecided",
+        [("DelayedEntries", "PendingKeys.collect(undecided)", "PendingKeys.NONE")],
+    ),
+    Mutation(
+        "delayed-erasure",
+        [("StatusCollector", "replica.getVisibleErasedEpoch()", "state.getErasedEpoch()")],
+    ),
+    Mutation(
+        "delayed-version-switch",
+        [
+            (
+                "ShardReplica",
+                "return publisher == null || publisher.areCommandsVisible(",
+                "return true || publisher.areCommandsVisible(",
+            )
+        ],
+    ),
+    Mutation(
+        "delayed-reshard-switch",
+        [
+            (
+                "ReshardParticipant",
+                "DelayTimes.runAfterMaxDelay(loop, () -> session.send(report));",
+                "session.send(report);",
+            )
+        ],
+    ),
+]
