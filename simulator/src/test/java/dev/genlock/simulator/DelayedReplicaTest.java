@@ -31,7 +31,9 @@ class DelayedReplicaTest extends SourceClusterFixture {
     runUntil(() -> hasDelayedReaders(3));
     reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
     // Until the first reply announces the rounds, the client sends more messages than may be open.
-offerLoad(1500, 0); writeMillis.clear(); }
+    offerLoad(1500, 0);
+    writeMillis.clear();
+  }
 
   @Test
   void pausedSlowOrKilledReplicaDelaysNoWrite() {
@@ -39,7 +41,9 @@ offerLoad(1500, 0); writeMillis.clear(); }
     offerLoad(3000, 0);
     getStore(5).crash(false, DOWN_NANOS);
     offerLoad(3000, 0);
-    offerLoad(13_000, 0); assertThat(hasDelayedReaders(3)).isTrue(); for (int voter = 1; voter <= 3; voter++) {
+    offerLoad(13_000, 0);
+    assertThat(hasDelayedReaders(3)).isTrue();
+    for (int voter = 1; voter <= 3; voter++) {
       cluster.network.slowDown(
           getStore(voter).getHost(), getStore(6).getHost(), DOWN_NANOS, 700_000_000);
     }
@@ -76,7 +80,8 @@ offerLoad(1500, 0); writeMillis.clear(); }
     }
     runUntil(() -> hasDelayedReaders(0));
     runForMillis(2000);
-    readMillis.clear(); offerLoad(20, 0);
+    readMillis.clear();
+    offerLoad(20, 0);
 
     assertThat(awaitMaximum(readMillis)).isBetween(600L, 700L);
   }

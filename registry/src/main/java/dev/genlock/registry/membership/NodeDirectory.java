@@ -158,6 +158,14 @@ public record NodeDirectory(
           "draining node %s would leave %d live store nodes, but each shard needs %d; add a node first"
               .formatted(nodeId, remainingCount, replicationFactor));
     }
+    if (draining
+        && remainingCount == replicationFactor
+        && editor.rosters.getAll().values().stream().anyMatch(Roster::isDelayed)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "draining node %s would leave no node for delayed replicas; add a node, or run 'genlock keyspace pin ID --caches all_nodes' for each delayed keyspace first"
+              .formatted(nodeId));
+    }
     editor.nodes.put(copyNode(node, node.live(), draining));
   }
 

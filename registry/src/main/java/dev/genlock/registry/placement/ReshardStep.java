@@ -21,7 +21,8 @@ public sealed interface ReshardStep {
       if (keyspace == null
           || keyspace.reshard() != null
           || keyspace.shardIds().getFirst() != firstOldShardId
-          || ShardAllocator.countAssignable(editor.nodes.getAll().values()) < replicationFactor) {
+          || ShardAllocator.countAssignable(editor.nodes.getAll().values())
+              < replicationFactor + (isDelayed ? 1 : 0)) {
         return;
       }
       List<Integer> newShardIds =
