@@ -100,9 +100,11 @@ public final class SimulatedDisk {
     return contents;
   }
 
-  /** Returns the ids of the committed row files. */
+  /** Returns the ids of the committed row files, without those that only a crash would restore. */
   public List<Long> listRowFiles() {
-    return List.copyOf(rowFiles.keySet());
+    return rowFiles.keySet().stream()
+        .filter(id -> openRowFiles.stream().noneMatch(files -> files.hasDeleted(id)))
+        .toList();
   }
 
   /** Damages one random block of a committed row file, or deletes the file. */

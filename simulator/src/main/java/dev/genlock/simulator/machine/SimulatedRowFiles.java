@@ -57,6 +57,10 @@ final class SimulatedRowFiles implements RowFileIo {
     loop.process.addStopAction(this::crash);
   }
 
+  boolean hasDeleted(long fileId) {
+    return unsyncedDeletions.contains(fileId);
+  }
+
   Collection<List<byte @Nullable []>> getTemporaryFiles() {
     return temporaryFiles.values();
   }
@@ -177,6 +181,7 @@ final class SimulatedRowFiles implements RowFileIo {
   private void crash() {
     committingIds.stream().filter(_ -> random.nextBoolean()).forEach(this::commitFile);
     unsyncedDeletions.stream().filter(_ -> random.nextBoolean()).forEach(committedFiles::remove);
+    unsyncedDeletions.clear();
     temporaryFiles.clear();
     operations.clear();
   }

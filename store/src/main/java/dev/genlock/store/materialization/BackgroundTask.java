@@ -44,6 +44,11 @@ abstract class BackgroundTask {
   /** Adds expanded rows of one of its writes to the entry. */
   abstract void addRows(Write write, RowBlockWriter expandedRows, long nowMicros);
 
+  /** Returns whether the next page is in a damaged archive. */
+  boolean awaitsRepair() {
+    return false;
+  }
+
   /** Returns whether all its rows are in entries. */
   final boolean isFinished() {
     return failure == null && hasReadAllPages() && queue.isEmpty();
@@ -100,6 +105,7 @@ abstract class BackgroundTask {
   private boolean canReadPage() {
     Set<BackgroundTask> costlyTasks = shard.node().costlyTasks;
     return !hasReadAllPages()
+        && !awaitsRepair()
         && !lacksMemory
         && queue.getByteCount() < 2L * maxEntryBytes
         && (costlyTasks.size() * shard.node().loopCount < MAX_COSTLY_TASK_COUNT

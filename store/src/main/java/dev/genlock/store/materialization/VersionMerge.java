@@ -7,6 +7,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.store.archive.RowArchive;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
@@ -107,6 +108,12 @@ final class VersionMerge extends BackgroundTask {
   @Override
   boolean hasReadAllPages() {
     return inputs.isEmpty();
+  }
+
+  @Override
+  boolean awaitsRepair() {
+    RowArchive archive = shard.state().findArchive(inputs.getFirst().scan.getVersionId());
+    return archive != null && archive.isDamaged();
   }
 
   @Override
