@@ -16,6 +16,10 @@ abstract class BackgroundTask {
       Math.clamp(Runtime.getRuntime().maxMemory() / (32 << 20), 2, 16);
 
   final ShardContext shard;
+
+  /** True if the last {@link #readPage} got no rows because they are not read from the disk yet. */
+  boolean awaitsDisk;
+
   private final int maxEntryBytes;
   private final WriteQueue queue;
   private @Nullable GenlockException failure;
@@ -81,7 +85,9 @@ abstract class BackgroundTask {
         shard.node().costlyTasks.add(this);
       }
       Write write = readPage(pageBytes, nowMicros, (_, error) -> failure = error);
-      if (write == null) {
+      if (write == null && awaitsDisk) {
+        budget.endStep();
+      } else if (write == null) {
         // The page adds no row to the entry, so a longer round may scan more such pages.
         budget.spend(Math.ceilDiv(pageBytes, shard.node().entryScale), 0);
       } else {

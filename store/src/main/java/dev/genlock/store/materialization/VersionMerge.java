@@ -121,7 +121,7 @@ final class VersionMerge extends BackgroundTask {
     NodeContext node = shard.node();
     Input input = inputs.getFirst();
     RowBlockWriter page = node.clearScannedRows();
-    input.scan.readPage(pageBytes, staged.tableId(), page);
+    awaitsDisk = !input.scan.readPage(pageBytes, staged.tableId(), page);
     if (input.scan.isFinished()) {
       inputs.removeFirst();
     }

@@ -9,7 +9,7 @@ final class WorkBudget {
   private final long deadlineNanos;
   private long inputBytes;
   private long outputBytes;
-  private boolean isLate;
+  private boolean isEnded;
 
   WorkBudget(int maxInputBytes, long deadlineNanos) {
     this.maxInputBytes = maxInputBytes;
@@ -26,11 +26,16 @@ final class WorkBudget {
   }
 
   void checkTime(long nowNanos) {
-    isLate = nowNanos - deadlineNanos >= 0;
+    isEnded |= nowNanos - deadlineNanos >= 0;
+  }
+
+  /** Ends the step without counting bytes, which would start the next round at once. */
+  void endStep() {
+    isEnded = true;
   }
 
   boolean isSpent() {
-    return isLate || getSpentBytes() >= maxInputBytes;
+    return isEnded || getSpentBytes() >= maxInputBytes;
   }
 
   /** Returns the input bytes, or more if their output was unusually large. */
