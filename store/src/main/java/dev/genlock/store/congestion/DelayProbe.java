@@ -120,7 +120,9 @@ public final class DelayProbe {
     }
     // Among many nodes, one slow path is that peer's fault, and must not slow a shard's writes.
     long entryDelayNanos =
-        links.getRoundPlan().hasRelayedShards() ? commonDelayNanos : maxDelayNanos;
+        links.getRoundPlan().hasRelayedShards() || links.hasDelayedShards()
+            ? commonDelayNanos
+            : maxDelayNanos;
     Delays delays = new Delays(commonDelayNanos, entryDelayNanos, unansweredNanos);
     commonDelayNanos = NO_SAMPLE;
     maxDelayNanos = NO_SAMPLE;

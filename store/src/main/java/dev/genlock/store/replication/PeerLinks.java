@@ -43,6 +43,7 @@ public final class PeerLinks {
   private final Counter sentBytes;
   private volatile RoundPlan plan;
   private volatile double spareCpu;
+  private boolean hasDelayedShards;
   private volatile double speedup = 1;
 
   /** Runs on the node loop. */
@@ -83,10 +84,19 @@ public final class PeerLinks {
     return connections.accept(connection);
   }
 
+  /** Returns whether the node sends entries to peers for which no commit may wait. */
+  public boolean hasDelayedShards() {
+    return hasDelayedShards;
+  }
+
   /** Follows a new image, before the replicas do. */
   public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
     if (deltas.stream().anyMatch(delta -> !delta.nodes().isEmpty() || !delta.rosters().isEmpty())) {
       plan = new RoundPlan(image, session.getSelf().nodeId(), budget);
+      String selfId = session.getSelf().nodeId();
+      hasDelayedShards =
+          image.rosters().values().stream()
+              .anyMatch(roster -> roster.isDelayed() && roster.findVoter(selfId) != null);
     }
   }
 
