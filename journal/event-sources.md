@@ -51,3 +51,5 @@ The NYC green taxi trips of April 2020 (35,612 trips) were checked by hand, with
 | `approx_percentile` against `quantile_disc` | 106,836 | Within 0.37% |
 
 `last_n`, `last_distinct`, `top_k` and `approx_distinct` were compared only between serving and training, and `decayed_sum` not at all, because its value depends on the exact read time.
+
+A training set of 10M events (500,000 skewed keys, four features up to 90d) and 1M labels took 38.2, 36.2 and 29.0 s with a 6 GB heap, on 11 cores of a shared machine at a load average of 50. The target is 30 s. It was not profiled.

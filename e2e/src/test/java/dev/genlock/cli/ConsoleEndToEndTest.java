@@ -128,6 +128,29 @@ class ConsoleEndToEndTest {
         .isEqualTo(403);
   }
 
+  /** Its view changes the lists that other tests count. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void aggregateShowsItsWindowAndFromWhenItsSourceIsComplete() {
+    gateway.apply(
+        """
+        sources:
+          - {name: visits, timestamp_field: at, event_id: id, max_lag: never, max_idle: 1h,
+             groupings: [{entities: [shop], retention: 1d}], columns: [{name: id, type: int64}]}
+        views:
+          - {name: traffic, source: visits, group_by: [shop], max_staleness: never,
+             features: [{name: recent, type: list<int64>, function: last_n, expression: id, limit: 5, window: 1h}]}
+        """);
+    gateway.callAsAdmin(
+        "/v1/sources/declare-complete",
+        "{'sources':['visits@1'],'since':'beginning','until':'now','reason':'new'}");
+
+    browser.executeScript("location.hash = '#/views/traffic'");
+    waitUntilShown("last_n(id) window: 1h, limit: 5");
+    browser.executeScript("location.hash = '#/sources/visits'");
+    waitUntilShown("Complete since beginning");
+  }
+
   /** Its open reader changes the order of the deployments that other tests list. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
