@@ -60,6 +60,8 @@ MUTATIONS = [
     Mutation(
         "watermark-replaced-history",
         [("EventCoverage", "progress.baseline().hasFixedStart()", "false")],
+        "registry",
+        "EventSourceTest",
     ),
     Mutation(
         "watermark-unfilled-window",
