@@ -1,4 +1,6 @@
-# A late read of a revoked manifest waits for a registry election (open)
+# A late read of a revoked manifest waits for a registry election
+
+**Fixed** with [lease delegates](lease-delegates.md). The node confirms the refusal with the lease delegates. `LeaseDelegateTest` replaces the test below. The rest describes the open bug.
 
 **Found by** the author of [the design](revocation.md).
 

@@ -1,4 +1,6 @@
-# A registry leader that half of the store nodes cannot reach stays leader (open)
+# A registry leader that half of the store nodes cannot reach stays leader
+
+**Fixed** with [lease delegates](lease-delegates.md). A follower now also starts an election if most voters of one shard turn to it. The test passes. The rest describes the open bug.
 
 **Found by** one of 500 simulator seeds. A registry node that could not send to the three original store nodes was elected after three more had been added.
 

@@ -1,4 +1,6 @@
-# Reads of a route that has just moved wait for a registry election (open)
+# Reads of a route that has just moved wait for a registry election
+
+**Fixed** with [lease delegates](lease-delegates.md). A change is acknowledged only once a delegate holds it, and nodes fetch it from there. `LeaderLossAfterChangeTest` passes. The rest describes the open bug.
 
 **Found by** an independent tester of the core.
 

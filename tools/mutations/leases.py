@@ -62,6 +62,12 @@ MUTATIONS = [
         "LeaseDelegateTest#unpledgedMajorityLosesItsLeaseWhenTheRegistryContinuesWithoutIt",
     ),
     Mutation(
+        "renewal-needs-epoch-quorum",
+        [("RegistrySession", "extendsEpochLease ? requestId : -1", "requestId")],
+        "simulator",
+        "LeaseDelegateTest#nodesWithoutAQuorumDoNotClaimThatAGenerationIsAbsent",
+    ),
+    Mutation(
         "acknowledgement-waits-for-delegates",
         [("EpochFence", "waiters.getFirst().epoch <= confirmedEpoch", "true")],
         "registry",

@@ -118,7 +118,8 @@ class NodeFailureEndToEndTest {
 
     processes.killNode("gateway-1");
     processes.startNode("gateway-1");
-    pushNewRows();
+    // The command has an idempotency key, which needs the registry unless rows have this field.
+    pushNewRows(", \"_created_time\": \"%s\"".formatted(Instant.now()));
     assertAllRowsAreServed();
 
     processes.killNode("store-1");
@@ -128,12 +129,17 @@ class NodeFailureEndToEndTest {
         .untilAsserted(this::assertAllRowsAreServed);
   }
 
-  /** Writes new keys, each with 60 times its key as the value in seconds. */
   private void pushNewRows() {
+    pushNewRows("");
+  }
+
+  /** Writes new keys, each with 60 times its key as the value in seconds. */
+  private void pushNewRows(String extraFields) {
     Instant now = Instant.now();
     String rows =
         IntStream.range(acknowledgedRowCount, acknowledgedRowCount + ROWS_PER_BATCH)
-            .mapToObj(key -> TestCluster.formatRow(key, now, 60 * key))
+            .mapToObj(
+                key -> TestCluster.formatRow(key, now, 60 * key).replace("}", extraFields + "}"))
             .collect(Collectors.joining("\n"));
     cluster.runWhenAvailable("push", "prep_stats@1", rows);
     acknowledgedRowCount += ROWS_PER_BATCH;

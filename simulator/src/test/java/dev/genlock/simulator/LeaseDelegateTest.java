@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -15,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the cluster does without its registry, and without its lease delegates. */
 class LeaseDelegateTest extends SourceClusterFixture {
@@ -89,6 +92,14 @@ class LeaseDelegateTest extends SourceClusterFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "store-lost-with-registry-fails-reads",
+      withExceptions = AssertionError.class)
+  void lossOfOneOfThreeStoresTogetherWithTheRegistryFailsNoRead() {
+    lossOfAStoreDuringAnOutageFailsNoRead(3, 0);
+  }
+
+  @Test
   void changeThatOneStoreReceivedReachesTheOthers() {
     startServing(7);
     SimulatedStoreServer informed =
@@ -143,6 +154,33 @@ class LeaseDelegateTest extends SourceClusterFixture {
     assertThat(getStore(1).getLease().isValid(getStore(1).getHost().findProcess().getNanoTime()))
         .isFalse();
     callAdmin(new AdminRequest.DeleteDeployment("eta", true));
+  }
+
+  /** The generation could have been acknowledged on the other side of the partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nodesWithoutAQuorumDoNotClaimThatAGenerationIsAbsent(int cutCount) {
+    startServing(3);
+    GenlockClient stranded = cluster.startCaller("stranded", _ -> {}).client();
+    for (SimulatedStoreServer other : cluster.storeServers.subList(cutCount, 3)) {
+      cutLink(other.getHost(), cluster.clientHosts.getLast());
+    }
+    awaitResult(stranded.openWriterAsync("orders", 1, null));
+    for (SimulatedStoreServer store : cluster.storeServers.subList(0, cutCount)) {
+      cutFromRegistry(store, 1000);
+      cluster
+          .storeServers
+          .subList(cutCount, 3)
+          .forEach(other -> cutLink(other.getHost(), store.getHost()));
+    }
+
+    CompletableFuture<?> lookup = stranded.openWriterAsync("absent", 1, null);
+
+    Throwable failure = awaitResult(lookup.handle((_, error) -> error));
+    assertThat(failure instanceof CompletionException ? failure.getCause() : failure)
+        .isInstanceOfSatisfying(
+            GenlockException.class,
+            error -> assertThat(error.getCode()).matches(ErrorCode::isRetryable));
   }
 
   @Test

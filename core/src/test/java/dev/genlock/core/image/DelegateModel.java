@@ -42,7 +42,8 @@ final class DelegateModel {
     FENCE_STARTS_AT_COMMIT,
     EARLY_FENCE_IGNORES_GRANTEES,
     EARLY_FENCE_ACCEPTS_OLD_REPORTS,
-    EARLY_FENCE_NEEDS_ONE_REPORT
+    EARLY_FENCE_NEEDS_ONE_REPORT,
+    EARLY_FENCE_FORGETS_GRANTS_OF_STOPPED_MEMBERS
   }
 
   /** The incarnation of a process is its index in {@link #processes}. */
@@ -90,7 +91,7 @@ final class DelegateModel {
       new PriorityQueue<>(
           Comparator.comparingInt(Message::dueStep).thenComparingLong(Message::order));
   private final Set<Integer> cutLinks = new HashSet<>();
-  private final Set<Integer> stoppedProcesses = new HashSet<>();
+  private final Map<Integer, Integer> stopSteps = new HashMap<>();
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Integer> registryGrantSteps = new HashMap<>();
   private final Map<Integer, Long> failureEpochs = new HashMap<>();
@@ -156,7 +157,7 @@ final class DelegateModel {
         boolean hasSameDisk = random.nextBoolean();
         victim.isRunning &= !hasSameDisk && random.nextBoolean();
         if (hasSameDisk || mutation == Mutation.EVERY_SUCCESSOR_PROVES_STOP) {
-          stoppedProcesses.add(victim.id);
+          stopSteps.put(victim.id, step);
         }
         Store successor = startProcess(victim.node);
         successor.side = random.nextInt(2);
@@ -366,7 +367,7 @@ final class DelegateModel {
       return true;
     }
     long firstEpoch = term.firstEpoch();
-    int stoppedCount = countMembers(term, stoppedProcesses::contains);
+    int stoppedCount = countMembers(term, stopSteps::containsKey);
     int holderCount = countReports(term, report -> report.epoch >= epoch);
     int unpledgedCount =
         switch (mutation) {
@@ -409,6 +410,11 @@ final class DelegateModel {
                 (report.epoch >= epoch || mutation == Mutation.EARLY_FENCE_ACCEPTS_OLD_REPORTS)
                     && (!report.grantees.contains(id)
                         || mutation == Mutation.EARLY_FENCE_IGNORES_GRANTEES));
+    int waitSteps =
+        mutation == Mutation.EARLY_FENCE_FORGETS_GRANTS_OF_STOPPED_MEMBERS ? 0 : READER_LEASE_STEPS;
+    count +=
+        countMembers(
+            term, member -> step - stopSteps.getOrDefault(member, STEP_COUNT) >= waitSteps);
     return count
         >= (mutation == Mutation.EARLY_FENCE_NEEDS_ONE_REPORT ? 1 : term.getBlockingCount());
   }
@@ -433,7 +439,7 @@ final class DelegateModel {
         term,
         id -> {
           Report report = reports.get(id);
-          return report != null && !stoppedProcesses.contains(id) && test.test(report);
+          return report != null && !stopSteps.containsKey(id) && test.test(report);
         });
   }
 

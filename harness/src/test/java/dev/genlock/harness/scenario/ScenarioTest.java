@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
-import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
@@ -14,8 +13,6 @@ import dev.genlock.harness.history.Operation;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
-import dev.genlock.registry.host.Catalog;
-import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistryServer;
 import dev.genlock.registry.server.RegistrySettings;
@@ -32,13 +29,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,38 +69,6 @@ class ScenarioTest {
             1L << 30,
             BatchLimits.DEFAULT);
     storeSettings = new StoreSettings(node, directory.resolve("store"), HOST, 1);
-  }
-
-  /** The generation could have been acknowledged on the other side of a partition. */
-  @Test
-  void nodeWithoutTheRegistryDoesNotClaimThatAGenerationIsAbsent() {
-    AtomicReference<EventLoop> registryLoop = new AtomicReference<>();
-    Function<CatalogHost, Catalog> createCatalog =
-        host -> {
-          registryLoop.set(host.getLoop());
-          return new ReplicatedCatalog(host);
-        };
-    ClientOptions options = ClientOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(4));
-    try (RegistryServer _ = RegistryServer.start(registrySettings, createCatalog);
-        StoreServer store = StoreServer.start(storeSettings, new SimpleMeterRegistry());
-        NettyNetwork network = new NettyNetwork()) {
-      await().atMost(TIMEOUT).until(store::isReady);
-      GenlockClient client =
-          GenlockClient.create(storeAddresses, options, network, network.createLoop("client"));
-      Supplier<ErrorCode> openAbsentSource =
-          () ->
-              client
-                  .openWriterAsync("absent", 1, null)
-                  .handle((_, failure) -> Caller.getCode(failure))
-                  .join();
-      await().atMost(TIMEOUT).until(() -> openAbsentSource.get() == ErrorCode.NOT_FOUND);
-
-      // The registry's loop grants no lease while it waits for this call.
-      ErrorCode error =
-          CompletableFuture.supplyAsync(openAbsentSource, registryLoop.get()::execute).join();
-
-      assertThat(error).matches(ErrorCode::isRetryable);
-    }
   }
 
   @Test

@@ -13,8 +13,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,10 @@ final class EpochFence {
   private final EventLoop loop;
   private final RegistryState state;
   private final Map<Roster.Reader, DelegateReport> reports = new HashMap<>();
+
+  /** When this leader first knew that each stopped delegate had ended. */
+  private final Map<Roster.Reader, Long> stopNanosByProcess = new HashMap<>();
+
   private final ArrayDeque<Confirmation> unfencedConfirmations = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long confirmedEpoch;
@@ -88,11 +94,7 @@ final class EpochFence {
   void advanceEpochs() {
     ClusterImage image = state.getImage();
     long nowNanos = loop.getNanoTime();
-    reports
-        .keySet()
-        .removeIf(
-            process ->
-                image.delegateTerms().values().stream().noneMatch(t -> t.hasMember(process)));
+    followMembers(image);
     DelegateTerm openTerm = findOpenTerm(image);
     long epoch = openTerm == null ? image.epoch() : computeOldestLeasableEpoch(openTerm);
     if (epoch > confirmedEpoch) {
@@ -138,11 +140,33 @@ final class EpochFence {
             term ->
                 term.members().isEmpty()
                     || term.members().stream()
-                            .map(member -> reports.get(member.toProcess()))
-                            .filter(report -> report != null && report.epoch() >= epoch)
-                            .filter(report -> !report.grantees().contains(process))
+                            .filter(member -> hasFencedReader(member, process, epoch))
                             .count()
                         >= term.getBlockingCount());
+  }
+
+  private boolean hasFencedReader(DelegateTerm.Member member, Roster.Reader process, long epoch) {
+    Long stopNanos = stopNanosByProcess.get(member.toProcess());
+    if (stopNanos != null && loop.getNanoTime() - stopNanos >= LeaseTimes.READER_FENCE_NANOS) {
+      return true;
+    }
+    DelegateReport report = reports.get(member.toProcess());
+    return report != null && report.epoch() >= epoch && !report.grantees().contains(process);
+  }
+
+  /** Forgets the processes that are no delegates any more, and notes those that have stopped. */
+  private void followMembers(ClusterImage image) {
+    Set<Roster.Reader> processes = new HashSet<>();
+    for (DelegateTerm term : image.delegateTerms().values()) {
+      for (DelegateTerm.Member member : term.members()) {
+        processes.add(member.toProcess());
+        if (member.stopped()) {
+          stopNanosByProcess.putIfAbsent(member.toProcess(), loop.getNanoTime());
+        }
+      }
+    }
+    reports.keySet().retainAll(processes);
+    stopNanosByProcess.keySet().retainAll(processes);
   }
 
   /** Returns the oldest term that can extend a lease on an outdated epoch, if any. */

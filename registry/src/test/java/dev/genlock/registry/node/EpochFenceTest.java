@@ -112,6 +112,14 @@ class EpochFenceTest {
   }
 
   @Test
+  void restartOfAllDelegatesDelaysWritesForTheReaderFenceTimeOnly() {
+    List.of("n0", "n1", "n2").forEach(id -> registry.restartStore(id, "disk-" + id));
+    registry.loop.runUntil(5000, this::hasDeparting);
+
+    assertThat(registry.loop.runUntil(2000, () -> !hasDeparting())).isGreaterThanOrEqualTo(1240);
+  }
+
+  @Test
   void leaderThatHearsNoStoreNodeMarksNoneFailed() {
     long epoch = registry.getImage().epoch();
     silence("n0", "n1", "n2");
