@@ -53,3 +53,10 @@ The NYC green taxi trips of April 2020 (35,612 trips) were checked by hand, with
 `last_n`, `last_distinct`, `top_k` and `approx_distinct` were compared only between serving and training, and `decayed_sum` not at all, because its value depends on the exact read time.
 
 A training set of 10M events (500,000 skewed keys, four features up to 90d) and 1M labels took 38.2, 36.2 and 29.0 s with a 6 GB heap, on 11 cores of a shared machine at a load average of 50. The target is 30 s. It was not profiled.
+
+## Not done
+
+- Rollups: `apply` refuses a window beyond the retention.
+- The gate refuses a whole generation for one `INCOMPLETE` feature, also if the manifest does not select it.
+- The simulator's event source has one generation, so an added column is covered only by `AggregateEndToEndTest`.
+- `plan` derives its CPU and heap figures from the microbenchmarks in `aggregate-library.md`, and they were not compared with a running store.
