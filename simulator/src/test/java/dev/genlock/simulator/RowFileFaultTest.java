@@ -88,6 +88,29 @@ class RowFileFaultTest extends SourceClusterFixture {
   }
 
   @Test
+  void nodeThatFindsDamageBeforeItsFirstImageRepairsItAfterwards() {
+    startCluster(3);
+    replaceAllRows(0);
+    causeCheckpoints();
+    SimulatedStoreServer store = getStore(1);
+    List<Long> earlierIds = store.getDisk().listRowFiles();
+    replaceAllRows(1);
+    causeCheckpoints();
+
+    store.crash(false, DOWN_NANOS);
+    store.getDisk().listRowFiles().stream()
+        .filter(earlierIds::contains)
+        .forEach(store.getDisk()::damageRowFile);
+    cluster.listServers().stream()
+        .filter(server -> !server.equals(store))
+        .forEach(
+            server ->
+                cluster.network.cut(store.getHost(), server.getHost(), 10 * DOWN_NANOS, true));
+
+    runUntil(() -> store.getCount("genlock.store.archives.repaired") > 0);
+  }
+
+  @Test
   void checkpointsKeepTheFilesOfUnchangedTablesAndOfArchives() {
     startCluster(3);
     replaceAllRows(0);
@@ -122,6 +145,18 @@ class RowFileFaultTest extends SourceClusterFixture {
 
     assertThat(callAdmin(new AdminRequest.GetDataChange("orders", 1, changeId)).state())
         .isEqualTo(DataChangeReply.State.FAILED);
+  }
+
+  /** Fills the logs by rows that the served version hides. */
+  private void causeCheckpoints() {
+    var rows =
+        IntStream.range(0, 30)
+            .mapToObj(key -> Map.of("id", key, "time", Instant.EPOCH, "text", ""))
+            .toList();
+    for (int count = 0; count < 40; count++) {
+      awaitResult(writer.writeAsync(rows));
+    }
+    runForMillis(2000);
   }
 
   private void scheduleFault(Fault fault, SimulatedStoreServer store, int delayMillis) {

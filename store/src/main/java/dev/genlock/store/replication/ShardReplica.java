@@ -318,7 +318,10 @@ public final class ShardReplica {
     if (publisher != null) {
       publisher.tick();
     }
-    archiveRepairer.tick();
+    // A recovered replica knows no peer before the first image.
+    if (roster != null) {
+      archiveRepairer.tick();
+    }
     if (isConfirmationLate()) {
       readBarrier.failAll();
     }
