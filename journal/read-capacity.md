@@ -1,0 +1,58 @@
+# What limits dense capacity
+
+Capacity had fallen from 1.67M vectors/s in 0.1.0 to about 0.9M in 0.3.0. All runs are of `dense.yaml` on 32 AMD EPYC vCPUs, without the mass rollout unless stated.
+*Wait* is the time for which the vCPUs waited for the host. No answer was wrong.
+
+## What was lost
+
+046ec18 (0.1.0) and e7e1fee9 alternated, twice each, with 300,000 customers and eight windows of 2 s per rate.
+
+| | 046ec18 | e7e1fee9 |
+|---|---|---|
+| Wait, s | 82; 12 | 22; 1 |
+| 1,200,000/s: p99 of the median window, ms | 5.9; 2.8 | 9.7; 5.6 |
+| 1,700,000/s | 8.5; 4.8 | 27; 38 |
+| 2,100,000/s | 55; 12 | 107; 51 |
+| Messages per vector at 1,700,000/s | 1.16; 1.01 | 1.24; 1.12 |
+| Read loops' CPU per vector at 2,100,000/s, µs | 3.6; 3.6 | 4.3; 4.4 |
+| Protocol and log threads, CPUs | 2.4; 2.4 | 1.8; 1.9 |
+| Load process per vector, µs | 7.9; 8.0 | 8.4; 8.4 |
+
+So it was the code, and not the host. Both saturate a little above 2.1M, and the rate that meets 10 ms fell much more than the CPU rose:
+
+1. [Computing features on read](read-time-evaluation.md) costs the read loops 0.75 µs per vector, which takes the servers from 85% to 92% busy at 1.7M.
+2. At that utilization the hedges fed themselves. They did so in 0.1.0 too, but only on a contended host.
+3. The workload's mass rollback began to revoke, and [its window](rollout-cost.md) failed first.
+
+## Roofline
+
+Four times Valkey is 2.56M vectors/s. The 12 server CPUs spend 2.3 on writes, the registry and interrupts, which leaves 3.8 µs per vector with no slack, or about 3 µs with the slack that a p99 of 10 ms has needed.
+
+| Per vector, µs | In a saturated read loop | Alone on a CPU (`ProjectionBenchmark`) |
+|---|---|---|
+| Find 8 rows: about 28 cache lines, overlapped | 1.2 | 0.6 |
+| Copy them, and compute the features | 0.9 | 0.7 |
+| Route, projectors, table descriptions, pending keys | 1.1 | |
+| System calls and Netty | 0.8 | |
+| The rest | 0.3 | |
+| Total | **4.3** | |
+
+The first column applies the shares of a profile on a busy machine to the measured total. No part is over 30%, and the same code takes 1.7 times as long among other busy vCPUs as alone.
+The load process needs 7.3 to 8.4 µs per vector of its 20 CPUs, so it ends at 2.4 to 2.7M too. Decoding and checking are 41% of it, generating 16%, and the client's own work and system calls the rest.
+
+## Hedges
+
+Counters in the client split the reads that took over 7 ms by cause. One cluster switched variants between runs of 5 s at 1,500,000 vectors/s, with 200,000 customers and a definition change in each run. The pairs are two rounds.
+
+| Variant | Hedges per 1,000 reads | Reads over 7 ms, per 1,000 | Messages per vector | Server, client CPU per vector, µs |
+|---|---|---|---|---|
+| As it was | 74; 37 | 383; 141 | 1.18; 1.11 | 7.5, 10.7; 7.4, 10.7 |
+| A fixed hedge delay of 30 ms | 1; 1 | 90; 53 | 1.03; 1.01 | 7.5, 10.3; 7.3, 10.4 |
+| Also, a busy client always buffers for 1 ms | 0; 0 | 44; 35 | 1.01; 1.01 | 7.2, 10.3; 7.1, 10.3 |
+| Also, the generator wakes at most every 250 µs | 2; 0 | 67; 17 | 1.01; 1.01 | 7.2, 9.4; 7.0, 9.3 |
+
+I had expected pending keys to explain the extra messages; they were 5 to 15 reads in 1,000. The hedge delay fell by 1/256 with each reply, so at 47,000 replies a second it halved in 4 ms, and was
+back at its minimum before the next late batch. Each such batch made a node suspect, repeated suspicion doubled its back-off, and its reads moved to two nodes that were as busy.
+The estimate now takes one step per 10 ms. A quiet client behaves as before.
+
+The generator's timer was not kept: it changes the arrival times, and the servers are the limit.
