@@ -171,6 +171,22 @@ class KafkaEndToEndTest extends KafkaFixture {
   }
 
   @Test
+  void storeRefusesAKeyThatMovesToAnotherPartitionAfterARestart() throws Exception {
+    createTopic(2, Map.of());
+    producer.send(new ProducerRecord<>(topic, 0, "1", formatRow(1, now, 10))).get();
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(1);
+    }
+    producer.send(new ProducerRecord<>(topic, 1, "1", formatRow(1, now, 20))).get();
+
+    applyTieOrderAfterStop(startIngester(null), "timestamp");
+    assertThat(readValue(1)).isEqualTo(10.0);
+    startIngester(null);
+
+    waitUntil(() -> assertThat(readValue(1)).isEqualTo(20.0));
+  }
+
+  @Test
   void recreatedTopicNeedsTimestampOrderAndIsAGapAndIsReadFromItsStart() throws Exception {
     createTopic(1, Map.of());
     sendRow(0, 1, 10);
