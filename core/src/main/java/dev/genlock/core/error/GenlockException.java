@@ -2,6 +2,7 @@ package dev.genlock.core.error;
 
 import java.lang.reflect.Array;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public class GenlockException extends RuntimeException {
   private static final long serialVersionUID = 1L;
   private static final int MAX_QUOTED_LENGTH = 80;
+
+  /** Cs matches a lone surrogate, which a truncation may leave and UTF-8 cannot encode. */
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cntrl}\\p{Cs}]");
 
   private final ErrorCode code;
   private final @Nullable RefusalReason reason;
@@ -53,8 +57,7 @@ public class GenlockException extends RuntimeException {
     if (text.length() > MAX_QUOTED_LENGTH) {
       text = text.substring(0, MAX_QUOTED_LENGTH) + "...";
     }
-    // Cs matches a lone surrogate, which the truncation may leave and UTF-8 cannot encode.
-    text = text.replaceAll("[\\p{Cntrl}\\p{Cs}]", " ");
+    text = UNPRINTABLE.matcher(text).replaceAll(" ");
     return value instanceof CharSequence ? '"' + text + '"' : text;
   }
 

@@ -27,6 +27,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
           "dev.genlock.core.image.*::*",
           "dev.genlock.protocol.codec.MessageCodec::*",
           "dev.genlock.protocol.codec.NullCheck::*",
+          "dev.genlock.protocol.serving.RouteFrames::*",
           "dev.genlock.store.disk.LogWriter*::*",
           "dev.genlock.store.disk.RecordFileWriter::*",
           "dev.genlock.store.lease.Registry*::*",

@@ -1,0 +1,53 @@
+# A mass rollout that reads do not notice
+
+## Problem
+
+Promoting and revoking 1,200 deployments gave the worst window everywhere: 19 ms on one machine, and 26 to 282 ms with six clients on a core.
+With 120 admitted manifests per deployment, a rollback stalled unrelated reads for 0.5 to 0.7 s.
+
+## Method
+
+Eighteen `bench worker` JVMs stood for 3,000 clients: six on each of three cores, with 83 vectors/s each, the first-tier compiler and the serial collector.
+The cluster had three stores and the definitions of `dense.yaml`, with few keys. Windows lasted 2 s. The machine had other work, with a load average of 14 to 68 on 32 cores.
+CPU time per thread came from `schedstat`, and the rest from class loading logs and async-profiler.
+
+## Most of it was the benchmark
+
+| Cost per process | Cause | Change |
+|---|---|---|
+| 150 ms, and 100 ms of compilation | The first fetch of a manifest built its codecs. A model server has loaded a model before. | A worker fetches one at its start. |
+| A full collection of 59 ms | Those classes crossed the metaspace threshold. | `bench` sets `MetaspaceSize`, and a worker collects once before its run. |
+| p99 of 29 to 45 ms in the first window, 14 to 18 in the second | All workers summarized a window at its end, in cold code. | Only worker 0 does. |
+
+The first two took the worst window from 226 to 44 ms, in one profiled run each. **None of these is a gain of the product**, and both columns below have all three.
+
+## Changes of the product
+
+| Worst window's p99, ms, in alternating runs | Before | After |
+|---|---|---|
+| Promotion | 8.9, 8.8, 7.6 | 8.1, 7.1, 6.6 |
+| Revoking rollback | 37.4, 29.7, 30.5 | 5.0, 4.9, 4.6 |
+| Median window | 3.2 to 4.4 | 3.2 to 3.9 |
+
+| Change | Its own gain |
+|---|---|
+| `RolloutWarmup` revokes a manifest against a node in memory | The client's own classes and call sites no longer load in a rollout. With the prepared decoders, the rollback's window went from 44 to 20 ms, in one profiled run each. |
+| `RouteFrames` replaces CBOR for routes | CBOR took each loop 2.7 of the remaining 7 ms. In the dense workload, the stores' encoding of replies fell from 93 to 41 ms. |
+| `RouteLayout` is built by the thread that opens a reader, and kept for a rollback | Binding took the loops of the dense workload 157 ms, and now 23 ms. |
+| `DeploymentDelta` holds only changed routes | With 120 admitted manifests, the longest gap in unrelated reads is 0.1 to 0.2 s, and their p99 20 to 26 ms, on busy CPUs. An earlier run on idle ones had 0.5 to 0.7 s and 60 to 118 ms. |
+
+The dense figures are CPU time in the 7 s around both changes, from one run each with 32 clients, three stores and 15,000 vectors/s.
+**Their latency shows nothing**: the CPUs were oversubscribed, steady windows had 6 to 760 ms, and the worst window of the rollout had 293 ms before and 408 ms after.
+
+## Not built
+
+- Deferring the notice of a promotion to each client's next ping would spread the work, but delays a rollback by up to 500 ms. Six model loads on a core last about that long anyway.
+- Replacing lambdas by classes instead of a warm-up still loads a class for each, and the next edit would undo it.
+
+## What remains
+
+- The promotion's window is the model server's own loading, 25 ms per process at a low priority, and 20 ms of compilation at the normal one.
+- A store's read loop still compiles a projector at the first read of a new view generation and feature mask: about 4 ms per loop for 30 views.
+- A store that lacks the newest epoch holds reads of a new route until it has renewed its lease. With three stores all are lease delegates, so these runs cannot show that.
+- With 120 admitted manifests, a rollback still takes the registry about 1 s. Its reply lists every admitted manifest.
+- A manifest from another cluster has other generation numbers, and `promote VIEW@N` serves another generation than the trained one. Both build their decoders on the loop, once.
