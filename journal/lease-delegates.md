@@ -42,7 +42,7 @@ It now counts as the statement that the shard's failed voters have stopped. A pr
 ## The model
 
 `DelegateModel` has up to seven nodes, arbitrary changes and terms, partitions, one-way cuts, delays of up to two lease times, and successors that run beside their predecessors.
-It passed 20,000 seeds before any code was written. Each of its mutations breaks a lease, most within 10 seeds.
+It passed 20,000 seeds before any code was written, and 10,000 with the two rules that were added later. Each of its mutations breaks a lease, most within 10 seeds.
 `PLEDGES_COVER_OLDER_EPOCHS` needed 934 seeds, and also needs the pledges to spread by another path: a grant that covers an epoch never reports an activation after it.
 
 ## Cost
@@ -69,7 +69,10 @@ Window p99 was 11 to 526 ms before the kill and 4 to 51 ms after it, so that run
 The first run, on the overloaded machine, **failed** for 8 reads that timed out in the 12 s after an isolated store node had returned. Two elections without a fault followed, so I suspect starvation, and did not prove it.
 The second, on the idle machine, passed. The failure of a store node stalled writes for 1.3 s there, as before.
 
-The simulator passed 210 seeds with its new outages and partitions into three groups.
+The simulator passed 210 seeds with its new outages and partitions into three groups. Of 200 more at 685f26b6, none had a wrong answer, and two failed a liveness check.
+In seed 2058, delayed shards without a delayed replica answered in 0.6 s under valid leases, and the client shed reads. Seed 2119 reports an evaluation without an event time, and was not traced.
+
+Nine regression scripts of leases, elections and recovery passed. `no-election-after-healed-cut` was stopped after 300 s, before its verdict.
 
 ## Changed tests
 
