@@ -91,7 +91,7 @@ public record NodeStatus(
    * @param rowCount the rows of all its tables
    * @param byteCount the length of their keys and values
    * @param erasedEpoch the newest erasure that the replica has applied and that is visible, or 0
-   * @param servingDelayed true for a delayed replica that answers reads
+   * @param servingDelayed true for a delayed replica that has finished its snapshot
    * @param latestRowMicros no stored row is dated after this time
    * @param report null unless the request names the shard as {@code recoveredShardId}
    */

@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Edits the target caches of one shard. Any set of caches is safe, so it needs no comparison.
  *
- * @param delayedReaders the delayed replicas that have begun to answer reads
+ * @param delayedReaders the delayed replicas that have finished a snapshot, or begun another
  */
 public record CacheChange(
-    int shardId, RosterDelta.Edit<String> nodeIds, List<Roster.Reader> delayedReaders) {
+    int shardId, RosterDelta.Edit<String> nodeIds, RosterDelta.Edit<Roster.Reader> delayedReaders) {
   public CacheChange(int shardId, RosterDelta.Edit<String> nodeIds) {
-    this(shardId, nodeIds, List.of());
+    this(shardId, nodeIds, new RosterDelta.Edit<>(List.of(), List.of()));
   }
 
   /** Skips added nodes that have been removed from the cluster, or are in the target already. */
@@ -37,9 +37,10 @@ public record CacheChange(
       roster = RosterDraft.replaceTarget(roster, changed);
     }
     editor.rosters.put(
-        RosterDraft.addDelayedReaders(
+        RosterDraft.editDelayedReaders(
             roster,
-            delayedReaders.stream()
+            delayedReaders.removed(),
+            delayedReaders.added().stream()
                 .filter(process -> isCurrent(process, editor.nodes.find(process.nodeId())))
                 .toList()));
   }

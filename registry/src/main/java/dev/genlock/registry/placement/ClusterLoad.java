@@ -1,6 +1,7 @@
 package dev.genlock.registry.placement;
 
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeStatus;
 import java.util.HashMap;
 import java.util.Map;
@@ -95,13 +96,16 @@ final class ClusterLoad {
   }
 
   /**
-   * Returns whether the node's current process has reported a delayed replica that answers reads.
+   * Returns what the node's current process has reported of its delayed replica, or else what the
+   * roster says.
    */
-  boolean isServingDelayed(NodeInfo node, int shardId) {
+  boolean isServingDelayed(NodeInfo node, Roster roster) {
     Sample sample = samples.get(node.id());
     NodeStatus.Shard counters =
-        sample == null || sample.epoch < node.incarnation() ? null : sample.counters.get(shardId);
-    return counters != null && counters.servingDelayed();
+        sample == null || sample.epoch < node.incarnation()
+            ? null
+            : sample.counters.get(roster.shardId());
+    return counters == null ? roster.hasDelayedReader(node.id()) : counters.servingDelayed();
   }
 
   Shard getShard(int shardId) {

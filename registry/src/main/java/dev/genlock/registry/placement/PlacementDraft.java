@@ -166,8 +166,10 @@ final class PlacementDraft {
           }
         });
     for (Roster roster : image.rosters().values()) {
-      List<Roster.Reader> readers = listNewDelayedReaders(roster);
-      if (!readers.isEmpty()) {
+      RosterDelta.Edit<Roster.Reader> readers =
+          RosterDelta.Edit.between(
+              roster.listDelayedReaders(), listReadyReplicas(roster), Roster.READER_ORDER);
+      if (!readers.added().isEmpty() || !readers.removed().isEmpty()) {
         result
             .cacheChanges()
             .add(
@@ -178,16 +180,13 @@ final class PlacementDraft {
     return result;
   }
 
-  /** Returns the delayed replicas that answer reads, and that clients do not know yet. */
-  private List<Roster.Reader> listNewDelayedReaders(Roster roster) {
+  /** Returns the delayed replicas that clients should read. */
+  private List<Roster.Reader> listReadyReplicas(Roster roster) {
     return !roster.isDelayed()
         ? List.of()
         : roster.target().caches().stream()
-            .filter(roster::isJoining)
             .map(image.nodes()::get)
-            .filter(
-                node ->
-                    node != null && node.live() && load.isServingDelayed(node, roster.shardId()))
+            .filter(node -> node != null && node.live() && load.isServingDelayed(node, roster))
             .map(node -> new Roster.Reader(node.id(), node.incarnation()))
             .toList();
   }

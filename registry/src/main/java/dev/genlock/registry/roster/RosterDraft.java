@@ -42,10 +42,15 @@ public final class RosterDraft {
     return draft.build();
   }
 
-  /** Returns {@code roster} with those of {@code processes} that are its delayed replicas. */
-  public static Roster addDelayedReaders(Roster roster, List<Roster.Reader> processes) {
+  /**
+   * Returns {@code roster} without {@code removed}, and with those of {@code added} that are its
+   * delayed replicas.
+   */
+  public static Roster editDelayedReaders(
+      Roster roster, List<Roster.Reader> removed, List<Roster.Reader> added) {
     RosterDraft draft = new RosterDraft(roster);
-    processes.stream()
+    draft.delayedReaders.removeAll(removed);
+    added.stream()
         .filter(process -> !roster.hasDelayedReader(process.nodeId()))
         .forEach(draft.delayedReaders::add);
     return draft.buildIfChanged();

@@ -82,10 +82,6 @@ final class DelayedEntries {
     return log.getCommitIndex() >= readyIndex;
   }
 
-  boolean isServing() {
-    return isReady() && !isExpired();
-  }
-
   boolean isExpired() {
     return loop.getLeaseNanoTime() - deadlineNanos >= 0;
   }

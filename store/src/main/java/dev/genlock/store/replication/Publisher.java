@@ -11,27 +11,37 @@ import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.replication.PeerMessage.TimedEntry;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.TableCommand;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's part in a delayed shard. It keeps each applied entry, with the bounds of its {@link
- * DelayTimes visibility time}, until that time has passed, and answers the polls of the {@link
+ * DelayTimes visibility time}, until after that time, and answers the polls of the {@link
  * DelayedFollower}s. It keeps no state that a commit waits for.
  */
 final class Publisher {
   /** The longest wait for the commit index, after which the reply names the undecided entries. */
   private static final long BARRIER_TIMEOUT_NANOS = 30_000_000;
 
+  /**
+   * How long visible entries are kept for replicas that pause or join. A checkpoint may remove them
+   * from the disk at any time.
+   */
+  private static final long RETENTION_NANOS = 10_000_000_000L;
+
+  private static final long MAX_RETAINED_BYTES =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
   final PublicationPacer pacer;
 
   private final ShardReplica replica;
   private final ReplicaContext context;
   private final ShardLog log;
-  private final ArrayDeque<Recent> recent = new ArrayDeque<>();
+  private final TreeMap<Long, Recent> recent = new TreeMap<>();
+  private long recentByteCount;
   private @Nullable Decision decision;
 
   /** The last entry before {@link #recent}, which is visible by {@link #baseVisibleNanos}. */
@@ -77,7 +87,9 @@ final class Publisher {
         earliestNanos == null
             ? nowNanos + MAX_DELAY_NANOS
             : DelayTimes.getLater(earliestNanos, DelayTimes.computeFromCommit(nowNanos));
-    recent.add(
+    recentByteCount += entry.getBytes().length;
+    recent.put(
+        entry.getIndex(),
         new Recent(
             new TimedEntry(entry, earliestNanos, DelayTimes.getLater(previousNanos, latestNanos)),
             nowNanos,
@@ -89,15 +101,15 @@ final class Publisher {
   /** Returns the time by which every applied entry is visible. */
   long getVisibleNanos() {
     followLog();
-    return recent.isEmpty() ? baseVisibleNanos : recent.getLast().timed.latestNanos();
+    return recent.isEmpty() ? baseVisibleNanos : recent.lastEntry().getValue().timed.latestNanos();
   }
 
   /** Returns whether every applied command that {@code isSelected} accepts is visible. */
   boolean areCommandsVisible(Predicate<TableCommand> isSelected) {
-    if (!removeVisibleEntries()) {
+    if (!isBaseVisible()) {
       return false;
     }
-    for (Recent item : recent) {
+    for (Recent item : listInvisibleEntries()) {
       LogEntry entry = item.timed.entry();
       for (int index = 0; index < entry.getCommandCount(); index++) {
         if (isSelected.test(entry.getCommand(index))) {
@@ -110,16 +122,17 @@ final class Publisher {
 
   /** Returns the epoch of the newest erasure that is visible, or 0 if that is not known. */
   long getVisibleErasedEpoch() {
-    if (!removeVisibleEntries()) {
+    if (!isBaseVisible()) {
       return 0;
     }
-    return recent.isEmpty()
+    List<Recent> invisible = listInvisibleEntries();
+    return invisible.isEmpty()
         ? replica.getState().getErasedEpoch()
-        : recent.getFirst().previousErasedEpoch;
+        : invisible.getLast().previousErasedEpoch;
   }
 
   void tick() {
-    removeVisibleEntries();
+    removeOldEntries();
     pacer.tick();
   }
 
@@ -141,11 +154,8 @@ final class Publisher {
   /** Returns whether a replica with {@code heldIndex} has missed an entry for two intervals. */
   private boolean isLagging(long heldIndex) {
     long limitNanos = context.loop.getNanoTime() - 2 * INTERVAL_NANOS;
-    return heldIndex < baseIndex
-        || recent.stream()
-            .filter(item -> item.timed.entry().getIndex() > heldIndex)
-            .limit(1)
-            .anyMatch(item -> item.appliedNanos - limitNanos < 0);
+    Recent next = recent.get(heldIndex + 1);
+    return heldIndex < baseIndex || (next != null && next.appliedNanos - limitNanos < 0);
   }
 
   /** Returns whether commits have waited for this process since {@code lease} was current. */
@@ -161,20 +171,39 @@ final class Publisher {
     if (diskVersion != log.getDiskVersion() || baseIndex + recent.size() != log.getCommitIndex()) {
       diskVersion = log.getDiskVersion();
       recent.clear();
+      recentByteCount = 0;
       baseIndex = log.getCommitIndex();
       baseVisibleNanos = context.loop.getNanoTime() + MAX_DELAY_NANOS;
     }
   }
 
-  /** Returns whether the entries before the remaining ones are visible. */
-  private boolean removeVisibleEntries() {
+  private boolean isBaseVisible() {
+    followLog();
+    return context.loop.getNanoTime() - baseVisibleNanos >= 0;
+  }
+
+  /** Returns the entries that may not be visible yet, the newest first. */
+  private List<Recent> listInvisibleEntries() {
+    long nowNanos = context.loop.getNanoTime();
+    return recent.descendingMap().values().stream()
+        .takeWhile(item -> nowNanos - item.timed.latestNanos() < 0)
+        .toList();
+  }
+
+  private void removeOldEntries() {
     followLog();
     long nowNanos = context.loop.getNanoTime();
-    while (!recent.isEmpty() && nowNanos - recent.getFirst().timed.latestNanos() >= 0) {
-      baseVisibleNanos = recent.removeFirst().timed.latestNanos();
+    while (!recent.isEmpty()) {
+      TimedEntry oldest = recent.firstEntry().getValue().timed;
+      if (nowNanos - oldest.latestNanos()
+          < (recentByteCount > MAX_RETAINED_BYTES ? 0 : RETENTION_NANOS)) {
+        return;
+      }
+      recent.pollFirstEntry();
+      recentByteCount -= oldest.entry().getBytes().length;
+      baseVisibleNanos = oldest.latestNanos();
       baseIndex++;
     }
-    return nowNanos - baseVisibleNanos >= 0;
   }
 
   /** The one reply to a poll. */
@@ -213,17 +242,17 @@ final class Publisher {
       long suspendedNanos = context.loop.getSuspendedNanos();
       List<TimedEntry> entries = new ArrayList<>();
       int byteCount = 0;
-      for (Recent item : recent) {
-        TimedEntry timed = item.timed;
-        if (timed.entry().getIndex() > poll.heldIndex()
-            && byteCount < context.limits.catchUpBytes()) {
-          byteCount += timed.entry().getBytes().length;
-          // The clock has stood still since, so it is behind the one that the time refers to.
-          entries.add(
-              item.suspendedNanos == suspendedNanos
-                  ? timed
-                  : new TimedEntry(timed.entry(), null, timed.latestNanos()));
+      for (Recent item : recent.tailMap(poll.heldIndex(), false).values()) {
+        if (byteCount >= context.limits.catchUpBytes()) {
+          break;
         }
+        TimedEntry timed = item.timed;
+        byteCount += timed.entry().getBytes().length;
+        // The clock has stood still since, so it is behind the one that the time refers to.
+        entries.add(
+            item.suspendedNanos == suspendedNanos
+                ? timed
+                : new TimedEntry(timed.entry(), null, timed.latestNanos()));
       }
       if (isReader(lease)) {
         boolean isComplete = poll.heldIndex() + entries.size() >= log.getCommitIndex();

@@ -125,9 +125,9 @@ public final class ShardReplica {
     return role instanceof DelayedFollower;
   }
 
-  /** Returns whether this is a delayed replica that answers reads now. */
+  /** Returns whether this is a delayed replica that has finished its snapshot. */
   public boolean isServingDelayed() {
-    return role instanceof DelayedFollower follower && follower.entries.isServing();
+    return role instanceof DelayedFollower follower && follower.entries.isReady();
   }
 
   /** Runs {@code task} once every read sees the entries that are applied now, possibly inline. */
