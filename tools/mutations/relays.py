@@ -63,7 +63,7 @@ MUTATIONS = [
     ),
     Mutation(
         "frame-budget",
-        [("FrameSender", "+ frameCount * nanosPerFrame", "")],
+        [("FrameSender", "+ (long) (frameCount * nanosPerFrame / speedup)", "")],
         "store",
         "FrameSenderTest",
     ),
