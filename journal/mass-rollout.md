@@ -27,7 +27,7 @@ The first two took the worst window from 226 to 44 ms, in one profiled run each.
 |---|---|---|
 | Promotion | 8.9, 8.8, 7.6 | 8.1, 7.1, 6.6 |
 | Revoking rollback | 37.4, 29.7, 30.5 | 5.0, 4.9, 4.6 |
-| Median window | 3.2 to 4.4 | 3.2 to 3.9 |
+| Median window | 4.0, 4.4, 3.6 | 3.6, 3.8, 3.5 |
 
 | Change | Its own gain |
 |---|---|
