@@ -46,7 +46,9 @@ An insert takes 0.9–1.5 µs for `top_k`, 0.3–0.5 for a percentile, and under
 
 With `--functions-first`, the JVM has seen all 15 functions and inlines less. In one run the scans took 1.3 and 4.5 µs, and the read of 10,000 keys 3.4.
 
-## What is still short of the targets
+## What was still short of the targets
+
+[Events in the store](event-tables.md) continues from here.
 
 **Reading one of many large keys takes 2.5 to 3.7 times its target.** The wrong guess was that the processor would overlap the misses of 12 independent summaries. It does so only in a short loop, and the 24 objects then
 still take 1.2 µs to fetch. In one run with G1 and huge pages, the fetch took 1.0 µs and the read 1.5. The next step is one array for all fixed-size accumulators of a key that share a step: 3 arrays instead of 12.

@@ -38,14 +38,52 @@ A retraction and the insertion of its correction are two changes of several summ
 
 ## Speed
 
-`EventTableBenchmark`, in CPU ns for each key, on a shared machine at a load average of 24 to 73. Runs of one version differed by up to 1.6 times, so only the last row's gain is certain.
+`EventTableBenchmark`, in CPU ns for each key, on a shared machine at a load average of 24 to 115. Runs of one version differed by more than the changes gain, so none of these gains is established.
 
 | Change | Read, 10,000 keys with summaries | Write |
 |---|---|---|
 | One summary for each accumulator | 2,360; 3,150 | 6,790; 6,220 |
 | One for each step, and the newest chunk found without the index | 2,720 | 4,710 |
 | The same with 5,000 keys | 2,090 | 4,020 |
-| The objects of 16 keys prefetched together | 1,020 | 2,510 |
+| The objects of 16 keys prefetched together | 1,020; at the highest load 2,440 to 2,840 | 2,510; 3,940 to 4,280 |
 
-The wrong guess was that fewer objects would speed up reads. The 12 summaries had already been fetched in parallel, and the time went into the chain of references that leads to them.
+The wrong guess was that fewer objects would speed up reads. In the profile, 60% of the time went into the chain of references that leads to the tiles.
 
+## The workload misses its goal
+
+The goal was 70% of the dense capacity. Commit e05c5561 ran `dense.yaml` and `aggregates.yaml` alternately, three times each, on an otherwise idle machine with 32 cores: 300,000 customers, no rollouts, 12 s of warm-up and 7 s at each rate. No answer was wrong.
+
+| Workload | Offered vectors/s | Answered | p99, ms | Messages per vector | Rows and events written per second |
+|---|---|---|---|---|---|
+| Dense | 200,000 | All | 3.8 to 9.9 | 1.06 to 1.33 | All 100,000 |
+| Dense | 1,200,000 | All | 5.3, 9.7, 21.5 | 1.01 | All |
+| Aggregates | 100,000 | 99.8% to all | 203 to 266 | 2.5 to 2.6 | 71,000 to 115,000 of 162,500 |
+| Aggregates | 200,000 | 99.8% to nearly all | 371 to 688 | 2.6 to 2.8 | 23,000 to 65,000 |
+| Aggregates | 400,000 | 252,000 to 297,000 | Infinite | 2.7 to 2.9 | 9,000 to 17,000 |
+
+No rate met the limits. A timeout of the measuring script ended the three aggregate runs during their last rate; one shows a closed store connection, whose cause was not examined.
+
+That machine was not profiled, so the cause is reasoned, from these figures and from profiles of a smaller cluster:
+
+- Three groupings make 100,000 events 300,000 rows. With the plain rows, a store that holds every shard applies 362,500 a second, at 1 to 4 µs each, on one loop when it has two cores. That alone about fills the loop.
+- Commits then take longer, so the busy zones and restaurants are nearly always pending. Most vectors go to the primaries as well, whose protocol loops hold and answer them, which delays commits further.
+
+What to try next, in this order:
+
+1. Measure with one grouping, and with 30,000 events/s, to find which of the two sets the limit.
+2. Keep event tables out of the caches of a small cluster, which halves the rows that a node applies.
+3. Answer held reads on the read loops.
+4. Apply all events of one key in an entry with one rewrite of its chunk. Add aggregates to the warm-up of the compiler.
+
+## Tests
+
+`EventCrossingTest` passed 150 seeds at its first long run. The mutation that lets a write change the unbuilt part of a summary survived the random test, whose builds ended too soon, so a directed test covers it.
+
+## Rollups are not built
+
+`apply` refuses a window that reaches beyond the retention, and names the retention that it needs. `TileState` and the summaries' support for it exist and are tested. The store lacks the rest:
+
+- A tile row could be an event with a reserved id, which keeps it in order with the key's events in scans.
+- A view whose accumulator is new has no tiles, so the time from which a source is complete must be kept for each accumulator.
+- A replace load and a rollback cut at their as-of time, which a tile row can span.
+- Functions whose state holds an entity id must be refused, because an erasure cannot reach them.
