@@ -23,8 +23,14 @@ MUTATIONS = [
     ),
     Mutation(
         "gateway-drain",
-        [("GatewayServer", "draining.start();", "")],
+        [("GatewayServer", "CompletableFuture.anyOf(draining.start(), deadline).join();", "")],
         "gateway",
         "ConnectionTest",
+    ),
+    Mutation(
+        "gateway-repeated-read-compares-headers",
+        [("RepeatedReadHandler", "HttpHeaderNames.ORIGIN, ", "")],
+        "gateway",
+        "RepeatedReadTest",
     ),
 ]
