@@ -37,7 +37,10 @@ The first two took the worst window from 226 to 44 ms, in one profiled run each.
 | `DeploymentDelta` holds only changed routes | With 120 admitted manifests, the longest gap in unrelated reads is 0.1 to 0.2 s, and their p99 20 to 26 ms, on busy CPUs. An earlier run on idle ones had 0.5 to 0.7 s and 60 to 118 ms. |
 
 The dense figures are CPU time in the 7 s around both changes, from one run each with 32 clients, three stores and 15,000 vectors/s.
-**Their latency shows nothing**: the CPUs were oversubscribed, steady windows had 6 to 760 ms, and the worst window of the rollout had 293 ms before and 408 ms after.
+
+**No gain in the dense workload's latency is shown.** Its CPUs were oversubscribed, with load averages of 36 to 125, and steady windows reached 760 ms. The rollout's worst window still stood out in every run:
+293, 76, 253 and 258 ms before, and 408, 143, 807 and 244 ms after. The last two pairs had no optimizing compiler. In a profile, no client loop spent more than 16 of any 100 ms on the rollback, so that is not the cause.
+An untested suspect is priority inversion: the benchmark opens readers at nice 10, and `ClientContext.submit` takes a lock that the loop takes too. Measure this on an idle machine first.
 
 ## Not built
 
