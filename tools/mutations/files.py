@@ -16,6 +16,8 @@ MUTATIONS = [
     Mutation(
         "file-of-fuzzy-scan",
         [("CheckpointScan", "copy.getChangeCount() == version.changeCount", "true")],
+        "store",
+        "CheckpointScanTest",
     ),
     Mutation(
         "file-damaged-copy",
