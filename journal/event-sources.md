@@ -57,6 +57,5 @@ A training set of 10M events (500,000 skewed keys, four features up to 90d) and 
 ## Not done
 
 - Rollups: `apply` refuses a window beyond the retention.
-- The gate refuses a whole generation for one `INCOMPLETE` feature, also if the manifest does not select it.
 - The simulator's event source has one generation, so an added column is covered only by `AggregateEndToEndTest`.
 - `plan` derives its CPU and heap figures from the microbenchmarks in `aggregate-library.md`, and they were not compared with a running store.

@@ -119,6 +119,27 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
+  void gatesOnlyTheWindowsThatAManifestReads() {
+    String weekly = "{name: weekly, type: int64, function: count, window: 7d}";
+    applyAndBackfill(DEFINITIONS.replace("window: 1h}", "window: 1h}, " + weekly));
+    loadEvents(getNow().minus(DAY), getNow());
+    String complete = createManifest("busy@2:orders");
+    String incomplete = createManifest("busy@2:*");
+
+    promote("eta", complete);
+    for (String deployment : List.of("eta", "fraud")) {
+      assertRefused(GENERATION_NOT_READY, createPromotion(deployment, incomplete))
+          .contains("feature weekly is INCOMPLETE");
+    }
+
+    loadEvents(Watermark.BEGINNING, getNow());
+    promote("eta", incomplete);
+    advanceTime(HOUR);
+    // The source lags, but the deployment already reads these windows.
+    promote("eta", complete);
+  }
+
+  @Test
   void stopsTheWatermarkOfIdlePushesAndTreatsALongerPauseAsAGap() {
     Instant since = getNow().minus(DAY);
     loadEvents(since, getNow());

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.rollout;
 
+import java.util.BitSet;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.GenerationState;
@@ -34,7 +35,7 @@ public final class Gates {
   private final KeyGate keyGate;
   private final Map<Integer, NodeStatus.Source> sourceReports = new HashMap<>();
   private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
-  private final Map<Integer, List<Refusal>> refusalsByViewId = new HashMap<>();
+  private final Map<Map.Entry<Integer, BitSet>, List<Refusal>> refusalsBySelection = new HashMap<>();
 
   public Gates(CatalogEditor editor, Evidence evidence) {
     this.editor = editor;
@@ -51,7 +52,7 @@ public final class Gates {
     plan.requirements.forEach(
         (viewId, requirement) -> {
           boolean checksSource = requirement.newlyRouted && !plan.acceptsGap(requirement);
-          for (Refusal refusal : checksSource ? checkView(viewId) : checkState(viewId)) {
+          for (Refusal refusal : checksSource ? checkView(viewId, requirement.features) : checkState(viewId)) {
             refusals.add(nameDeployments(offerSharedGap(refusal, plan, requirement), requirement));
           }
           for (int replacedId : requirement.replacedViewIds) {
@@ -67,13 +68,18 @@ public final class Gates {
 
   /** Returns the reasons why a view generation is not READY or its source is not continuous. */
   public List<Refusal> checkView(int viewId) {
-    return refusalsByViewId.computeIfAbsent(
-        viewId,
-        id -> {
-          List<Refusal> refusals = new ArrayList<>(checkState(id));
-          ViewGeneration view = editor.image.views.find(id);
+    return checkView(viewId, new BitSet());
+  }
+
+  /** Checks only the windows of an aggregate's {@code features}, or all if that is empty. */
+  private List<Refusal> checkView(int viewId, BitSet features) {
+    return refusalsBySelection.computeIfAbsent(
+        Map.entry(viewId, features),
+        _ -> {
+          List<Refusal> refusals = new ArrayList<>(checkState(viewId));
+          ViewGeneration view = editor.image.views.find(viewId);
           if (view != null && editor.getProgress(view.sourceId()).complete()) {
-            checkContinuity(view, refusals);
+            checkContinuity(view, features, refusals);
           }
           return refusals;
         });
@@ -115,7 +121,7 @@ public final class Gates {
     return List.of(new Refusal(ErrorCode.GENERATION_NOT_MAINTAINED, name + reason));
   }
 
-  private void checkContinuity(ViewGeneration view, List<Refusal> refusals) {
+  private void checkContinuity(ViewGeneration view, BitSet features, List<Refusal> refusals) {
     SourceGeneration target = editor.getSource(view.sourceId());
     if (!sourceReports.containsKey(target.id())) {
       refusals.add(createUnavailable(editor.getSourceName(target.id())));
@@ -134,7 +140,7 @@ public final class Gates {
     List<Refusal> failures =
         new ArrayList<>(
             view.definition().isAggregate()
-                ? new EventCoverage(continuity).listRefusals(view.definition())
+                ? new EventCoverage(continuity).listRefusals(RouteFeatures.limitView(view.definition(), features))
                 : continuity.listRefusals(view.definition().maxStaleness()));
     failures.addAll(keyGate.listRefusals(target, Lookbacks.computeMicros(view.definition())));
     for (Refusal refusal : failures) {

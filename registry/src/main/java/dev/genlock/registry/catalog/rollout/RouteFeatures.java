@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.rollout;
 
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.image.ViewGeneration;
+import java.util.Objects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.manifest.ManifestFeature;
@@ -27,6 +30,25 @@ public final class RouteFeatures {
         .withFeatures(
             editor.featureMasks.computeIfAbsent(
                 Map.entry(route.manifestId(), route.viewIds()), _ -> computeMasks(editor, route)));
+  }
+
+  /** Returns the indexes of the features that {@code route} reads of {@code view}, by any alias. */
+  static BitSet selectFeatures(Route route, ViewGeneration view) {
+    List<BitSet> masks = Objects.requireNonNull(route.decodeFeatures());
+    BitSet features = new BitSet();
+    for (int index = 0; index < masks.size(); index++) {
+      if (route.viewIds().get(index) == view.id()) {
+        features.or(masks.get(index));
+      }
+    }
+    return features;
+  }
+
+  /** Returns {@code view} with only {@code features}, or unchanged if that is empty. */
+  static ViewDefinition limitView(ViewDefinition view, BitSet features) {
+    return features.isEmpty()
+        ? view
+        : view.withFeatures(features.stream().mapToObj(view.features()::get).toList());
   }
 
   private static List<BitSet> computeMasks(CatalogEditor editor, Route route) {

@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.rollout;
 
+import dev.genlock.registry.catalog.continuity.Lookbacks;
+import java.util.Objects;
+import java.util.BitSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.genlock.core.image.Deployment;
@@ -34,6 +37,9 @@ public final class RoutePlan {
     final Set<String> deployments = new LinkedHashSet<>();
     final Set<Integer> replacedViewIds = new TreeSet<>();
     boolean newlyRouted;
+
+    /** The features of an aggregate that its new routes read. Empty stands for all. */
+    final BitSet features = new BitSet();
 
     /** Whether each deployment that newly routes to it reads its source in its active route. */
     boolean sharesSource = true;
@@ -151,13 +157,30 @@ public final class RoutePlan {
     for (int viewId : route.viewIds()) {
       Requirement requirement = getRequirement(viewId);
       requirement.deployments.add(deployment);
-      if (replacedIds.contains(viewId)) {
+      boolean isServed = replacedIds.contains(viewId);
+      ViewGeneration generation = editor.image.views.find(viewId);
+      if (generation != null && generation.definition().isAggregate()) {
+        // The gate has passed only the windows that the replaced route reads.
+        if (isServed
+            && computeLookbackMicros(generation, route)
+                <= computeLookbackMicros(generation, Objects.requireNonNull(replaced))) {
+          continue;
+        }
+        requirement.features.or(RouteFeatures.selectFeatures(route, generation));
+      } else if (isServed) {
         continue;
       }
       requirement.newlyRouted = true;
       GenerationRecord view = editor.views.get(viewId);
       requirement.sharesSource &= sharedSourceIds.contains(view.sourceId());
-      requirement.replacedViewIds.addAll(replacedIdsByName.get(view.name().name()));
+      if (!isServed) {
+        requirement.replacedViewIds.addAll(replacedIdsByName.get(view.name().name()));
+      }
     }
+  }
+
+  private static long computeLookbackMicros(ViewGeneration view, Route route) {
+    return Lookbacks.computeMicros(
+        RouteFeatures.limitView(view.definition(), RouteFeatures.selectFeatures(route, view)));
   }
 }
