@@ -46,6 +46,18 @@ MUTATIONS = [
         "OracleAgreementTest",
     ),
     Mutation(
+        "gate-selected-windows",
+        [("Gates", "checkView(viewId, requirement.features)", "checkView(viewId)")],
+        "registry",
+        "EventSourceTest",
+    ),
+    Mutation(
+        "retraction-null-key",
+        [("BlockEncoder", "groupingKeys.checkRetraction(getField);", "")],
+        "ingest",
+        "EventLoadTest",
+    ),
+    Mutation(
         "watermark-idle-cap",
         [("EventCoverage", "newestMicros + maxIdleMicros", "Long.MAX_VALUE")],
         "registry",

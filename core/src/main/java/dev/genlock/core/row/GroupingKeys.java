@@ -1,5 +1,8 @@
 package dev.genlock.core.row;
 
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.error.GenlockException;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.definition.SourceDefinition;
@@ -13,6 +16,10 @@ public final class GroupingKeys {
   private final RowLayout layout;
   private final int firstKeyColumn;
   private final List<KeyCodec> codecs;
+  private final List<String> keyFields;
+
+  /** The declared columns that a retraction does not need. */
+  private final List<String> valueFields;
 
   /** {@code source} is any source, or the first grouping of an event source. */
   public GroupingKeys(SourceDefinition source) {
@@ -23,6 +30,28 @@ public final class GroupingKeys {
             .skip(1)
             .map(grouping -> KeyCodec.of(grouping.entities()))
             .toList();
+    List<String> names = source.columns().stream().map(ColumnDefinition::name).toList();
+    keyFields = names.subList(firstKeyColumn, names.size());
+    valueFields =
+        names.subList(0, firstKeyColumn).stream()
+            .filter(name -> source.isEventSource() && !name.equals(source.requireEvents().idField()))
+            .toList();
+  }
+
+  /**
+   * Refuses a file's retraction that has a null key and no value. That key may just have been
+   * left out like the values, and the event would then stay in its grouping.
+   */
+  public void checkRetraction(Function<String, @Nullable Object> getField) {
+    for (String field : keyFields) {
+      if (getField.apply(field) == null
+          && valueFields.stream().map(getField).allMatch(Objects::isNull)) {
+        throw GenlockException.invalidArgument(
+            ("field %1$s: it is null in a retraction, so the event would stay in that grouping; give the event's %1$s,"
+                    + " or, if the event has none, repeat its values or give any %1$s")
+                .formatted(field));
+      }
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import java.util.function.Function;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
@@ -71,7 +72,11 @@ final class BlockEncoder implements RowConsumer {
     checkNotFuture(fields.getCreatedTimeName(), createdTimeMicros, loadTimeMicros);
     if (source.definition().isEventSource()) {
       key = EventKey.encode(key, eventTimeMicros, fields.getEventId(values));
-      groupingKeys.checkKeys(name -> values[Objects.requireNonNull(fieldIndexes.get(name))], key);
+      Function<String, @Nullable Object> getField = name -> values[Objects.requireNonNull(fieldIndexes.get(name))];
+      groupingKeys.checkKeys(getField, key);
+      if (fields.isDelete(values)) {
+        groupingKeys.checkRetraction(getField);
+      }
     }
     appendRow(key, fields.encodeRow(values, eventTimeMicros, createdTimeMicros, writer));
   }

@@ -18,22 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class EventLoadTest extends LoadFixture {
   private static final SourceDefinition SOURCE =
-      DefinitionParser.parse(
-              "features.yaml",
-              """
-              entities: [{name: customer, key: id, type: int64}, {name: zone, key: zone, type: string}]
-              sources:
-                - name: stats
-                  timestamp_field: time
-                  event_id: order_id
-                  groupings: [{entities: [customer], retention: never}, {entities: [zone], retention: never}]
-                  max_lag: 1m
-                  max_idle: 10m
-                  columns: [{name: order_id, type: int64}]
-              """)
-          .resolve(DefinitionLookup.EMPTY)
-          .sources()
-          .getFirst();
+parseSource("{name: order_id, type: int64}");
   private static final String HEADER = "id,zone,order_id,time,_created_time,_delete\n";
 
   private final MemoryLoadTarget target = new MemoryLoadTarget(SOURCE);
@@ -80,6 +65,21 @@ class EventLoadTest extends LoadFixture {
   }
 
   @Test
+  void refusesARetractionWithAnEmptyKeyCell() {
+    assertRefused(
+        target,
+        writeText("a.csv", HEADER + "1,a,1,2020-01-01,,\n1,,1,2020-01-01,2020-01-02,true\n"),
+        "field zone: it is null in a retraction");
+
+    SourceDefinition withAmount = parseSource("{name: order_id, type: int64}, {name: amount, type: float64}");
+    MemoryLoadTarget other = new MemoryLoadTarget(withAmount);
+    String text = "id,zone,order_id,time,amount,_delete\n1,,1,2020-01-01,%s,true\n";
+    assertRefused(other, writeText("b.csv", text.formatted("")), "field zone");
+    loadFiles(other, writeText("c.csv", text.formatted("5")));
+    assertThat(other.getKeyCount()).isEqualTo(1);
+  }
+
+  @Test
   void statesFromWhenItIsComplete() {
     String file = writeText("a.csv", HEADER + "1,a,1,2020-01-01,,\n1,a,2,2020-01-05,,\n");
     Instant since = Instant.parse("2019-12-01T00:00:00Z");
@@ -97,6 +97,25 @@ class EventLoadTest extends LoadFixture {
     loadFiles(target, createRequest(file, LoadMode.REPLACE, null));
     assertThat(target.replaces.getLast().completeSince()).isEqualTo("2020-01-01T00:00:00Z");
   }
+
+  private static SourceDefinition parseSource(String columns) {
+ return       DefinitionParser.parse(
+              "features.yaml",
+              """
+              entities: [{name: customer, key: id, type: int64}, {name: zone, key: zone, type: string}]
+              sources:
+                - name: stats
+                  timestamp_field: time
+                  event_id: order_id
+                  groupings: [{entities: [customer], retention: never}, {entities: [zone], retention: never}]
+                  max_lag: 1m
+                  max_idle: 10m
+                  columns: [%s]
+              """.formatted(columns))
+          .resolve(DefinitionLookup.EMPTY)
+          .sources()
+          .getFirst();
+}
 
   private static LoadRequest createRequest(String file, LoadMode mode, Instant completeSince) {
     return new LoadRequest(
