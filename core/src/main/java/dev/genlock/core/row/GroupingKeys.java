@@ -1,13 +1,13 @@
 package dev.genlock.core.row;
 
-import dev.genlock.core.definition.ColumnDefinition;
-import dev.genlock.core.error.GenlockException;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.error.GenlockException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +34,14 @@ public final class GroupingKeys {
     keyFields = names.subList(firstKeyColumn, names.size());
     valueFields =
         names.subList(0, firstKeyColumn).stream()
-            .filter(name -> source.isEventSource() && !name.equals(source.requireEvents().idField()))
+            .filter(
+                name -> source.isEventSource() && !name.equals(source.requireEvents().idField()))
             .toList();
   }
 
   /**
-   * Refuses a file's retraction that has a null key and no value. That key may just have been
-   * left out like the values, and the event would then stay in its grouping.
+   * Refuses a file's retraction that has a null key and no value. That key may just have been left
+   * out like the values, and the event would then stay in its grouping.
    */
   public void checkRetraction(Function<String, @Nullable Object> getField) {
     for (String field : keyFields) {

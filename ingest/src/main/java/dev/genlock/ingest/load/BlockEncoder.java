@@ -1,6 +1,5 @@
 package dev.genlock.ingest.load;
 
-import java.util.function.Function;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Validates rows and encodes them into row blocks. It accepts only what the store accepts. */
@@ -72,7 +72,8 @@ final class BlockEncoder implements RowConsumer {
     checkNotFuture(fields.getCreatedTimeName(), createdTimeMicros, loadTimeMicros);
     if (source.definition().isEventSource()) {
       key = EventKey.encode(key, eventTimeMicros, fields.getEventId(values));
-      Function<String, @Nullable Object> getField = name -> values[Objects.requireNonNull(fieldIndexes.get(name))];
+      Function<String, @Nullable Object> getField =
+          name -> values[Objects.requireNonNull(fieldIndexes.get(name))];
       groupingKeys.checkKeys(getField, key);
       if (fields.isDelete(values)) {
         groupingKeys.checkRetraction(getField);

@@ -17,8 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EventLoadTest extends LoadFixture {
-  private static final SourceDefinition SOURCE =
-parseSource("{name: order_id, type: int64}");
+  private static final SourceDefinition SOURCE = parseSource("{name: order_id, type: int64}");
   private static final String HEADER = "id,zone,order_id,time,_created_time,_delete\n";
 
   private final MemoryLoadTarget target = new MemoryLoadTarget(SOURCE);
@@ -71,7 +70,8 @@ parseSource("{name: order_id, type: int64}");
         writeText("a.csv", HEADER + "1,a,1,2020-01-01,,\n1,,1,2020-01-01,2020-01-02,true\n"),
         "field zone: it is null in a retraction");
 
-    SourceDefinition withAmount = parseSource("{name: order_id, type: int64}, {name: amount, type: float64}");
+    SourceDefinition withAmount =
+        parseSource("{name: order_id, type: int64}, {name: amount, type: float64}");
     MemoryLoadTarget other = new MemoryLoadTarget(withAmount);
     String text = "id,zone,order_id,time,amount,_delete\n1,,1,2020-01-01,%s,true\n";
     assertRefused(other, writeText("b.csv", text.formatted("")), "field zone");
@@ -99,9 +99,9 @@ parseSource("{name: order_id, type: int64}");
   }
 
   private static SourceDefinition parseSource(String columns) {
- return       DefinitionParser.parse(
-              "features.yaml",
-              """
+    return DefinitionParser.parse(
+            "features.yaml",
+            """
               entities: [{name: customer, key: id, type: int64}, {name: zone, key: zone, type: string}]
               sources:
                 - name: stats
@@ -111,11 +111,12 @@ parseSource("{name: order_id, type: int64}");
                   max_lag: 1m
                   max_idle: 10m
                   columns: [%s]
-              """.formatted(columns))
-          .resolve(DefinitionLookup.EMPTY)
-          .sources()
-          .getFirst();
-}
+              """
+                .formatted(columns))
+        .resolve(DefinitionLookup.EMPTY)
+        .sources()
+        .getFirst();
+  }
 
   private static LoadRequest createRequest(String file, LoadMode mode, Instant completeSince) {
     return new LoadRequest(

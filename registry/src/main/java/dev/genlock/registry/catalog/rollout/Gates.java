@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.rollout;
 
-import java.util.BitSet;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.GenerationState;
@@ -18,6 +17,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,8 @@ public final class Gates {
   private final KeyGate keyGate;
   private final Map<Integer, NodeStatus.Source> sourceReports = new HashMap<>();
   private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
-  private final Map<Map.Entry<Integer, BitSet>, List<Refusal>> refusalsBySelection = new HashMap<>();
+  private final Map<Map.Entry<Integer, BitSet>, List<Refusal>> refusalsBySelection =
+      new HashMap<>();
 
   public Gates(CatalogEditor editor, Evidence evidence) {
     this.editor = editor;
@@ -52,7 +53,8 @@ public final class Gates {
     plan.requirements.forEach(
         (viewId, requirement) -> {
           boolean checksSource = requirement.newlyRouted && !plan.acceptsGap(requirement);
-          for (Refusal refusal : checksSource ? checkView(viewId, requirement.features) : checkState(viewId)) {
+          for (Refusal refusal :
+              checksSource ? checkView(viewId, requirement.features) : checkState(viewId)) {
             refusals.add(nameDeployments(offerSharedGap(refusal, plan, requirement), requirement));
           }
           for (int replacedId : requirement.replacedViewIds) {
@@ -140,7 +142,8 @@ public final class Gates {
     List<Refusal> failures =
         new ArrayList<>(
             view.definition().isAggregate()
-                ? new EventCoverage(continuity).listRefusals(RouteFeatures.limitView(view.definition(), features))
+                ? new EventCoverage(continuity)
+                    .listRefusals(RouteFeatures.limitView(view.definition(), features))
                 : continuity.listRefusals(view.definition().maxStaleness()));
     failures.addAll(keyGate.listRefusals(target, Lookbacks.computeMicros(view.definition())));
     for (Refusal refusal : failures) {

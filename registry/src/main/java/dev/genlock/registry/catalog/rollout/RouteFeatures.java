@@ -1,10 +1,9 @@
 package dev.genlock.registry.catalog.rollout;
 
-import dev.genlock.core.definition.ViewDefinition;
-import dev.genlock.core.image.ViewGeneration;
-import java.util.Objects;
 import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.StoredManifest;
@@ -13,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Limits routes to the features of their manifests, which store nodes do not know otherwise. */

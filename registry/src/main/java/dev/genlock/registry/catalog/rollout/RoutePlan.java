@@ -1,8 +1,5 @@
 package dev.genlock.registry.catalog.rollout;
 
-import dev.genlock.registry.catalog.continuity.Lookbacks;
-import java.util.Objects;
-import java.util.BitSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.genlock.core.image.Deployment;
@@ -10,14 +7,17 @@ import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.GenerationRecord;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
