@@ -300,7 +300,7 @@ MUTATIONS = [
         "missed-row-gate",
         [("KeyGate", "refusals.addAll(judgeResult(target));", "")],
     ),
-    Mutation("lagging-source-gate", [("Gates", "checkContinuity(view, refusals);", "")]),
+    Mutation("lagging-source-gate", [("Gates", "checkContinuity(view, features, refusals);", "")]),
     Mutation(
         "reshard-fence-wait",
         [("ReshardPlanner", "fencedEpoch >= reshard.phaseEpoch()", "true")],
