@@ -168,8 +168,8 @@ final class FakeCluster implements Network {
     int column = 0;
     for (int feature : mask.stream().toArray()) {
       writer.copyColumn(column, whole, row, 0, feature);
-      if (whole.isError(row, 0, feature)) {
-        writer.setError(column);
+      if (whole.isNull(row, 0, feature)) {
+        writer.setMissing(column, whole.getStatus(row, 0, feature));
       }
       column++;
     }
