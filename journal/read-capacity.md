@@ -56,3 +56,42 @@ back at its minimum before the next late batch. Each such batch made a node susp
 The estimate now takes one step per 10 ms. A quiet client behaves as before.
 
 The generator's timer was not kept: it changes the arrival times, and the servers are the limit.
+Buffering for a whole millisecond was not kept either. It saves 2 to 4% of the servers' CPU, but gave no better tail once the delay was fixed (below), and slows a caller with few reads outstanding.
+
+## Each change by itself
+
+The same method on the changed code, in three rounds on each of two clusters. The first had a load process with 5 GiB of heap and a wait of 86 s. The second had 12 GiB and a wait of 148 s, and my script ended it before its last run.
+The figures are reads over 7 ms per 1,000.
+
+| Variant | First cluster | Second cluster |
+|---|---|---|
+| Old hedge delay, safepoint thread at nice 0 | 174, 115, 128 | 184, 287, 79 |
+| New hedge delay | 191, 94, 43 | 161, 125, 97 |
+| **Also the safepoint thread at nice -10** | 64, 23, 40 | 238, 101 |
+| Also buffering for 1 ms, and the generator's timer | 68, 32, 81 | 107, 96 |
+
+The new delay took messages per vector from 1.025 to 1.092 down to 1.005 to 1.019. The rounds improve as the JIT finishes, and the last two variants ran later in each round, which favours them.
+**Only the first cluster shows a gain in latency from the safepoint thread.** I had read pauses of up to 524 ms in the stores' safepoint logs. On a busy machine most of that was the phase
+after the release, in which the loops preempt that thread, so it overstates the pause.
+
+| Other change | Gain |
+|---|---|
+| Windows of 256 lookups instead of 64 | Least ns per lookup in `ProjectionBenchmark`: 169, 162, 160 before; 167, 158, 154 after |
+| Table descriptions are prefetched without a branch | 8.1% of a read loop's samples before, and 6.8% after, in one profile each |
+| A heap of 12 GiB for the load process on 32 CPUs, for both systems | 132 safepoints in 100 s instead of 571, and 3 that took over 3 ms to reach instead of 21. The run with 5 GiB included higher rates. This changes the benchmark, not the product. |
+
+## Tried and not kept
+
+| Option | Result |
+|---|---|
+| G1 with huge pages in the stores, and the parallel collector in the load process | One run: 2,200,000/s were answered with window p99 of 14 to 27 ms without hedges, where ZGC with 5 GiB collapsed. Server CPU was up to 8% lower. But each store paused 18 times a minute, for 3 to 34 ms. |
+| Uncommon traps | 142, 154, 145 ns per lookup against 167, 158, 154. [Deoptimization](read-batching.md#deoptimization) still costs more. No option keeps the traps of range checks and drops only those of branches. |
+| Prefetching the slot 4 or 7 after the home slot, instead of 2 | Least 146 to 147 and 148 to 156 ns, against 149 to 157. The medians were no better. |
+
+## What is left
+
+- The stores are the limit: 1,900,000/s saturates them. Four times Valkey needs a third less work per vector and more slack, which no single change above gives.
+- One array per route for its projectors and table descriptions could remove about half of the 1.1 µs of planning.
+- A key's rows of several views lie in separate tables. One index per keyspace would replace 8 slot lookups by 4, but changes data versions and archives.
+- The load process allocates about 2 KB per vector, and under a backlog ZGC takes 2.6 to 3.2 of its CPUs and stalls it.
+- Ranking is limited by the load process, where checking is 54% of the reading loops. The client's typed getters, which resolve a feature's row on every call, are about half of that.
