@@ -88,8 +88,23 @@ after the release, in which the loops preempt that thread, so it overstates the 
 | Uncommon traps | 142, 154, 145 ns per lookup against 167, 158, 154. [Deoptimization](read-batching.md#deoptimization) still costs more. No option keeps the traps of range checks and drops only those of branches. |
 | Prefetching the slot 4 or 7 after the home slot, instead of 2 | Least 146 to 147 and 148 to 156 ns, against 149 to 157. The medians were no better. |
 
+## With the mass rollout
+
+443b8e8c then ran with the whole workload, once per rate. [Performance](../docs/performance.md#reads-and-writes) has the conditions. I chose the rates from the runs above, and **all were too high**.
+
+| Workload | Wait, s | Genlock: thousands of vectors/s, and p99 in ms | Valkey |
+|---|---|---|---|
+| Dense | 220 | 1,000: 24; 1,250: 27; 1,450: 97; 1,650: 222 | 570: 4.2; 640: 9.0; 710: 43 |
+| Sparse | 53 | 200: 22; 300: 22; 380: 30; 460: 27 | 170: 3.4; 220: 7.7; 280: 10.6 |
+| Ranking | 3 | 4,000: 17; 5,500: 14; 7,000: 26; 8,500: 156 | 3,000: 2.3; 3,700: 5.8; 4,500: 14 |
+| Dense beside 32 spinning programs | 2 | 100: 9.3; 250: 10.4; 500: 26 | 50: 9.2; 100: 10.1; 250: 16 |
+| Dense with TLS, string keys and seed 7 | 2 | 600: 11.7; 900: 17; 1,200: 20 | |
+
+The p99 hardly depends on the rate, which points to stalls and not to the work per vector. Write p99 was 96 to 444 ms, against mostly 38 to 114 ms in the runs above.
+
 ## What is left
 
+- Find the stalls of the last section. No capacity search has been run.
 - The stores are the limit: 1,900,000/s saturates them. Four times Valkey needs a third less work per vector and more slack, which no single change above gives.
 - One array per route for its projectors and table descriptions could remove about half of the 1.1 µs of planning.
 - A key's rows of several views lie in separate tables. One index per keyspace would replace 8 slot lookups by 4, but changes data versions and archives.
