@@ -44,8 +44,20 @@ The client flushes twice per announced round, and the log lingers for a quarter 
 One store on 8 processors that other programs also used, with 4M keys, took 1.11M, 1.23M and 1.34M rows/s before, and 1.61M, 1.75M and 1.80M after, in alternating runs at a load average of 45 to 63.
 A single run at a load average of 15 took 2.87M. A row cost 1.07 to 1.25 µs of CPU time before, and 1.20 to 1.57 µs after.
 
+Three stores on 11 such processors, at 100,000 rows/s and a load average of 40 to 75, gave no clear result:
+
+| Alternating runs | p50, ms | p99, ms | Store CPUs |
+|---|---|---|---|
+| Before both changes | 7.4; 8.8; 17.6 | 20; 20; 45 | 1.7; 1.8; 2.0 |
+| After | 8.8; 6.6; 10.6 | 23; 17; 27 | 2.3; 2.6; 2.4 |
+
+On one store, a backfill of 4M rows took 32 s before (one run, without writes), and 7.2 and 4.8 s after, beside 20,000 written rows/s. Read p99 rose from 3.7 and 4.1 ms to 6.2 and 5.1 ms meanwhile.
+On three stores with 2M rows, the spare CPU time alone, with the first share of three quarters, shortened it from 13.2 to 5.6 s (one run each).
+
 ## What is left
 
+- No run had a quiet machine. The targets for write latency, 2 and 8 ms, and for a backfill of 10M rows, 8 s, are not shown. Neither is read capacity on stores with three or more processors.
+  If a quiet run shows no shorter latency, remove the speedup of rounds, which costs a third more CPU time at a light load.
 - A node with one or two processors keeps rounds of 8 ms. So do the six stores of `dense.yaml`, whose write p99 this work does not change.
 - A restart still verifies the log on one thread before the loops replay it, about 1.4 s per GB, and then waits for the warm-up of reads, 4 to 6 s. In one restart with 10M rows, the loops had finished before that.
 - A backfill is bound by cache misses in the replicas' tables and by the interpreter of CEL, a fifth of the loop each.
