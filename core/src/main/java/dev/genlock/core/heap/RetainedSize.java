@@ -3,11 +3,9 @@ package dev.genlock.core.heap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,47 +38,67 @@ public final class RetainedSize {
   /** A record of which the process holds one instance for each value, also after decoding. */
   public interface Interned {}
 
-  private final Set<Object> internedValues = Collections.newSetFromMap(new IdentityHashMap<>());
-
-  private RetainedSize() {}
+  private final IdentityHashMap<Object, Integer> internedReferenceCounts = new IdentityHashMap<>();
+  private long totalBytes;
 
   public static long measureBytes(@Nullable Object value) {
-    return new RetainedSize().measureValue(value);
+    return new RetainedSize().measureValue(value, 1);
   }
 
-  private long measureValue(@Nullable Object value) {
+  /** Returns the size of the added values, less that of the removed ones. */
+  public long getByteCount() {
+    return totalBytes;
+  }
+
+  public void addValue(@Nullable Object value) {
+    totalBytes += measureValue(value, 1);
+  }
+
+  /** Subtracts {@code value}. An interned part is subtracted with its last added reference. */
+  public void removeValue(@Nullable Object value) {
+    totalBytes -= measureValue(value, -1);
+  }
+
+  /** Counts a reference, and returns whether it is the first that is added or the last removed. */
+  private boolean countReference(Object value, int sign) {
+    Integer count =
+        internedReferenceCounts.merge(value, sign, (old, step) -> old + step == 0 ? null : old + step);
+    return sign > 0 ? count != null && count == 1 : count == null;
+  }
+
+  private long measureValue(@Nullable Object value, int sign) {
     if (value == null || value instanceof Enum<?> || value instanceof Boolean) {
       return 0;
-    } else if (value instanceof Interned && !internedValues.add(value)) {
+    } else if (value instanceof Interned && !countReference(value, sign)) {
       return 0;
     } else if (value instanceof String text) {
       return STRING_BYTES + (isLatin1(text) ? 1L : 2L) * text.length();
     } else if (value instanceof byte[] bytes) {
       return HEADER_BYTES + (long) bytes.length;
     } else if (value instanceof Collection<?> elements) {
-      return COLLECTION_BYTES + measureElements(elements, REFERENCE_BYTES);
+      return COLLECTION_BYTES + measureElements(elements, REFERENCE_BYTES, sign);
     } else if (value instanceof Map<?, ?> map) {
       return COLLECTION_BYTES
-          + measureElements(map.keySet(), MAP_ENTRY_BYTES)
-          + measureElements(map.values(), 0);
+          + measureElements(map.keySet(), MAP_ENTRY_BYTES, sign)
+          + measureElements(map.values(), 0, sign);
     }
-    return value instanceof Record ? measureRecord(value) : BOXED_BYTES;
+    return value instanceof Record ? measureRecord(value, sign) : BOXED_BYTES;
   }
 
-  private long measureElements(Collection<?> elements, int overheadBytes) {
+  private long measureElements(Collection<?> elements, int overheadBytes, int sign) {
     long byteCount = 0;
     for (Object element : elements) {
-      byteCount += overheadBytes + measureValue(element);
+      byteCount += overheadBytes + measureValue(element, sign);
     }
     return byteCount;
   }
 
-  private long measureRecord(Object value) {
+  private long measureRecord(Object value, int sign) {
     long byteCount = HEADER_BYTES;
     for (Field field : FIELDS.get(value.getClass())) {
       try {
         byteCount +=
-            REFERENCE_BYTES + (field.getType().isPrimitive() ? 0 : measureValue(field.get(value)));
+            REFERENCE_BYTES + (field.getType().isPrimitive() ? 0 : measureValue(field.get(value), sign));
       } catch (IllegalAccessException e) {
         throw new IllegalStateException("cannot read " + field, e);
       }

@@ -129,7 +129,7 @@ public record RecordDelta(Map<String, Change> changes) {
 
   /** Returns a {@link TreePMap} itself, and a copy of any other map. */
   @SuppressWarnings("unchecked")
-  private static TreePMap<Object, Object> toTable(@Nullable Object table) {
+  static TreePMap<Object, Object> toTable(@Nullable Object table) {
     return TreePMap.fromSortedMap(
         table == null ? Collections.emptySortedMap() : (SortedMap<Object, Object>) table);
   }

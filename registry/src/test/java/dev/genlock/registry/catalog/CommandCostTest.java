@@ -42,6 +42,43 @@ class CommandCostTest extends CatalogFixture {
     assertThat(wideBytes).isLessThan(2 * narrowBytes);
   }
 
+  @Test
+  void allocationOfAnApplyDoesNotGrowWithTheCatalog() {
+    long smallBytes = measureApplyAfterIdleTime(1);
+    applyAndBackfill(formatViews(2000));
+
+    assertThat(measureApplyAfterIdleTime(10)).isLessThan(2 * smallBytes);
+  }
+
+  /** The time makes the quota measure the catalog again. The first applies load the classes. */
+  private long measureApplyAfterIdleTime(int firstDivisor) {
+    long byteCount = 0;
+    for (int divisor = firstDivisor; divisor < firstDivisor + 3; divisor++) {
+      advanceTime(MINUTE);
+      byteCount = measureAllocation(createApply(formatView("prep", divisor, "never")));
+    }
+    return byteCount;
+  }
+
+  @Test
+  void onlyTheFirstLoadCompilesTheViewsOfItsSource() {
+    AdminRequest<?> load = new AdminRequest.BeginLoad("stats", 1, 1, 0);
+    call(load);
+    applyAndBackfill(formatViews(100));
+
+    long firstBytes = measureAllocation(load);
+
+    assertThat(measureAllocation(load)).isLessThan(firstBytes / 5);
+  }
+
+  private static String formatViews(int viewCount) {
+    return IntStream.range(0, viewCount)
+        .mapToObj(
+            "{name: v%d, source: stats, max_staleness: never, features: [{name: f, type: float64, expression: seconds / 2.0}]}"
+                ::formatted)
+        .collect(Collectors.joining(",\n ", "views: [", "]"));
+  }
+
   /** Other callers wait for the whole command, because one thread executes all commands. */
   @Test
   @ExpectedToFail("extreme-input-delays-other-callers")

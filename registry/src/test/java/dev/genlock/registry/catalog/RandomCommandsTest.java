@@ -19,6 +19,7 @@ import dev.genlock.protocol.admin.AdminRequest.PromoteView;
 import dev.genlock.protocol.admin.AdminRequest.RevokeManifest;
 import dev.genlock.protocol.admin.AdminRequest.Rollback;
 import dev.genlock.protocol.admin.AdminRequest.StopView;
+import dev.genlock.registry.catalog.coordinator.CatalogMeterCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ class RandomCommandsTest extends CatalogFixture {
 
   private final List<Manifest> manifests = new ArrayList<>();
   private final Map<String, Set<Route>> abandonedRoutes = new HashMap<>();
+  private final CatalogMeterCheck meterCheck = new CatalogMeterCheck();
   private int rollbackCount;
 
   @ParameterizedTest
@@ -69,6 +71,7 @@ class RandomCommandsTest extends CatalogFixture {
       if (random.nextInt(3) == 0) {
         completeBackfills();
       }
+      meterCheck.checkVersion(host.getCatalogTables().state(), host.getImage());
       advanceTime(HOUR.multipliedBy(random.nextInt(48)));
     }
     assertThat(rollbackCount).as("successful rollbacks").isGreaterThan(5);

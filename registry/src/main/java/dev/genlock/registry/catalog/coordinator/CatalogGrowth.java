@@ -69,9 +69,12 @@ final class CatalogGrowth {
   }
 
   private static CatalogSize measureChange(CatalogEditor editor, Runnable change) {
-    CatalogSize before = CatalogSize.measure(editor.toState(), editor.image.toImage());
+    CatalogState state = editor.toState();
+    ClusterImage image = editor.image.toImage();
+    CatalogMeter meter = new CatalogMeter(state, image);
+    CatalogSize before = meter.measureSize(state, image);
     change.run();
-    return CatalogSize.measure(editor.toState(), editor.image.toImage()).minus(before);
+    return meter.measureSize(editor.toState(), editor.image.toImage()).minus(before);
   }
 
   /** Applies {@code request} to {@code editor}, a private copy, which skips known records. */

@@ -65,6 +65,7 @@ final class CatalogQuota {
   }
 
   private final Leader leader;
+  private final CatalogMeter meter = new CatalogMeter();
   private @Nullable CatalogSize measured;
   private @Nullable CompletableFuture<Void> measurement;
   private long measuredNanos;
@@ -150,7 +151,7 @@ final class CatalogQuota {
       CatalogSize includedGrowth = endedGrowth;
       measurement =
           leader
-              .runInBackground(() -> CatalogSize.measure(state, image))
+              .runInBackground(() -> meter.measureSize(state, image))
               .thenAccept(
                   size -> {
                     measured = size;

@@ -1,20 +1,17 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import static dev.genlock.core.heap.RetainedSize.measureBytes;
-
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Erasure;
-import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.registry.catalog.generation.ErasureManager;
-import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.placement.CapacityModel;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -43,33 +40,37 @@ record CatalogSize(long storeBytes, long registryBytes, long erasureBytes) {
     this(storeBytes, registryBytes, 0);
   }
 
-  /** Takes time linear in the catalog, so it must not run on the event loop. */
-  static CatalogSize measure(CatalogState state, ClusterImage image) {
-    ImageDelta wholeImage = image.computeDeltaFrom(ClusterImage.EMPTY);
-    long imageBytes = measureBytes(wholeImage) - measureBytes(wholeImage.erasures());
+  /** Returns what a store node derives from the definitions and routes of {@code image}. */
+  static long estimateDerivedBytes(ClusterImage image) {
     long derivedBytes = 0;
     for (SourceGeneration source : image.sources().values()) {
       derivedBytes +=
-          estimateGenerationBytes(image, source.keyspaceId())
-              + source.definition().columns().size()
-                  * (FIELD_BYTES + (long) PROJECTED_COLUMN_BYTES * source.projectionIds().size());
+          source.definition().columns().size()
+              * (FIELD_BYTES + (long) PROJECTED_COLUMN_BYTES * source.projectionIds().size());
     }
     for (ViewGeneration view : image.views().values()) {
-      derivedBytes += estimateGenerationBytes(image, view.keyspaceId());
       for (FeatureDefinition feature : view.definition().features()) {
         derivedBytes += estimateFeatureBytes(feature);
       }
     }
-    long voterCount =
-        image.rosters().values().stream().mapToLong(roster -> roster.voters().size()).sum();
-    derivedBytes += REPLICA_BYTES * voterCount / Math.max(1, image.nodes().size());
     for (Deployment deployment : image.deployments().values()) {
       for (Route route : deployment.routes()) {
         derivedBytes += estimateRouteBytes(route.viewIds().size());
       }
     }
-    return new CatalogSize(imageBytes + derivedBytes, imageBytes + measureBytes(state))
-        .plus(estimateErasures(image.erasures().values()));
+    return derivedBytes;
+  }
+
+  /** Returns what one store node of {@code image} needs for its replicas and their generations. */
+  static long estimateReplicatedBytes(
+      ClusterImage image, Map<Integer, Integer> generationCountsByKeyspace) {
+    long voterCount =
+        image.rosters().values().stream().mapToLong(roster -> roster.voters().size()).sum();
+    long byteCount = REPLICA_BYTES * voterCount / Math.max(1, image.nodes().size());
+    for (Map.Entry<Integer, Integer> entry : generationCountsByKeyspace.entrySet()) {
+      byteCount += entry.getValue() * estimateGenerationBytes(image, entry.getKey());
+    }
+    return byteCount;
   }
 
   /** Returns an upper bound for one more route and its step in the deployment's history. */

@@ -185,7 +185,7 @@ final class MemoryAdmission {
     Map<String, ViewDefinition> views = new TreeMap<>();
     for (ViewGeneration view : editor.image.views.getAll().values()) {
       if (view.state().isMaintained() && fedIds.contains(view.sourceId())) {
-        views.put(view.fingerprint(), editor.getViewDefinition(view.id()));
+        views.put(view.fingerprint(), view.definition());
       }
     }
     return (rows.isEmpty() && ledger.getRowCount(source.id()) > 0

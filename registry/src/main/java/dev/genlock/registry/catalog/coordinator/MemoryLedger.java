@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,21 +205,19 @@ final class MemoryLedger {
     ClusterImage image = leader.host.getImage();
     rowCounts.keySet().retainAll(image.sources().keySet());
     sourceRowBytes.keySet().retainAll(image.sources().keySet());
-    Set<Integer> runningIds = new HashSet<>();
-    Set<String> runningFingerprints = new HashSet<>();
-    for (ViewGeneration view : image.views().values()) {
-      if (view.state() == GenerationState.BACKFILLING) {
-        runningIds.add(view.id());
-        runningFingerprints.add(view.fingerprint());
-      }
-    }
-    backfilledRowCounts.keySet().retainAll(runningIds);
+    Predicate<@Nullable Integer> isBackfilling =
+        id -> {
+          ViewGeneration view = id == null ? null : image.views().get(id);
+          return view != null && view.state() == GenerationState.BACKFILLING;
+        };
+    backfilledRowCounts.keySet().removeIf(isBackfilling.negate());
+    Map<String, Integer> viewIds = leader.stateMachine.getState().views().unretiredIdsByFingerprint();
     long nowNanos = leader.host.getLoop().getNanoTime();
     viewMeasurements
         .entrySet()
         .removeIf(
             entry ->
-                !runningFingerprints.contains(entry.getKey())
+                !isBackfilling.test(viewIds.get(entry.getKey()))
                     && nowNanos - entry.getValue().timeNanos > MEASUREMENT_LIFETIME_NANOS);
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import com.google.common.collect.MapMaker;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -59,6 +60,9 @@ final class RowMeasurer {
 
   /** By source id. Concurrent requests share one sample. */
   private final Map<Integer, CompletableFuture<List<Row>>> pendingSamples = new HashMap<>();
+
+  /** Spares each load the compilation of all views of its source. It has weak identity keys. */
+  private final Map<ViewDefinition, List<Long>> columnIdsByView = new MapMaker().weakKeys().makeMap();
 
   RowMeasurer(Leader leader) {
     this.leader = leader;
@@ -146,17 +150,18 @@ final class RowMeasurer {
           Iterator<ViewDefinition> uncountedViews = storedViews.iterator();
           views.forEach(
               (fingerprint, view) -> {
-                List<StoredColumn> columns = new ArrayList<>(listColumns(view));
-                while (!columns.isEmpty() && uncountedViews.hasNext()) {
-                  listColumns(uncountedViews.next())
-                      .forEach(column -> countedColumnIds.add(column.getId()));
+                Set<Long> newIds = new HashSet<>(getColumnIds(view));
+                while (!newIds.isEmpty() && uncountedViews.hasNext()) {
+                  countedColumnIds.addAll(getColumnIds(uncountedViews.next()));
                 }
-                columns.removeIf(column -> !countedColumnIds.add(column.getId()));
-                if (columns.isEmpty()) {
+                newIds.removeIf(id -> !countedColumnIds.add(id));
+                if (newIds.isEmpty()) {
                   rowBytes.put(fingerprint, 0.0);
                 } else if (evaluateViews
                     && !rows.isEmpty()
                     && view.source().isExactProjectionOf(source.definition())) {
+                  List<StoredColumn> columns = new ArrayList<>(listColumns(view));
+                  columns.removeIf(column -> !newIds.remove(column.getId()));
                   rowBytes.put(
                       fingerprint,
                       measureColumns(
@@ -165,6 +170,11 @@ final class RowMeasurer {
               });
           return rowBytes;
         });
+  }
+
+  private List<Long> getColumnIds(ViewDefinition view) {
+    return columnIdsByView.computeIfAbsent(
+        view, _ -> listColumns(view).stream().map(StoredColumn::getId).toList());
   }
 
   private static List<StoredColumn> listColumns(ViewDefinition view) {

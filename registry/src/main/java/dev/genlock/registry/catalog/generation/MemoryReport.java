@@ -28,6 +28,9 @@ public record MemoryReport(
    */
   public MemoryReport withBackfilledRows(
       CatalogEditor editor, Map<Integer, Long> rowCountsByViewId) {
+    if (rowCountsByViewId.isEmpty()) {
+      return this;
+    }
     return new MemoryReport(
         new MemoryEstimator(editor, this).creditBackfilledRows(rowCountsByViewId),
         rowCounts,

@@ -15,6 +15,7 @@ import dev.genlock.registry.catalog.state.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -86,10 +87,15 @@ final class RetentionRules {
         && evidence.sources().stream().anyMatch(report -> report.sourceId() == sourceId);
   }
 
-  /** Refuses an unretired view generation that would serve rows which its source has removed. */
+  /** Refuses an unretired view generation that would serve rows which its source has removed. If {@code editor} has changed no source, it checks only the changed views. */
   static void checkViews(CatalogEditor editor) {
     List<Refusal> refusals = new ArrayList<>();
-    for (ViewGeneration view : editor.image.views.getAll().values()) {
+    Set<Integer> viewIds =
+        editor.image.sources.getChangedKeys().isEmpty()
+            ? editor.image.views.getChangedKeys()
+            : editor.image.views.getAll().keySet();
+    for (int viewId : viewIds) {
+      ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));
       Duration retention = editor.getSource(view.sourceId()).definition().retention();
       if (retention == null) {
         continue;
