@@ -62,7 +62,8 @@ public final class RetainedSize {
   /** Counts a reference, and returns whether it is the first that is added or the last removed. */
   private boolean countReference(Object value, int sign) {
     Integer count =
-        internedReferenceCounts.merge(value, sign, (old, step) -> old + step == 0 ? null : old + step);
+        internedReferenceCounts.merge(
+            value, sign, (old, step) -> old + step == 0 ? null : old + step);
     return sign > 0 ? count != null && count == 1 : count == null;
   }
 
@@ -98,7 +99,8 @@ public final class RetainedSize {
     for (Field field : FIELDS.get(value.getClass())) {
       try {
         byteCount +=
-            REFERENCE_BYTES + (field.getType().isPrimitive() ? 0 : measureValue(field.get(value), sign));
+            REFERENCE_BYTES
+                + (field.getType().isPrimitive() ? 0 : measureValue(field.get(value), sign));
       } catch (IllegalAccessException e) {
         throw new IllegalStateException("cannot read " + field, e);
       }

@@ -19,7 +19,8 @@ public final class ChangedRows {
     RecordLayout layout = RecordLayout.of(value.getClass());
     List<@Nullable Object> values = new ArrayList<>();
     for (Component component : layout.components()) {
-      values.add(reduceComponent(component, component.readValue(value), component.readValue(other)));
+      values.add(
+          reduceComponent(component, component.readValue(value), component.readValue(other)));
     }
     return (T) layout.createRecord(values);
   }

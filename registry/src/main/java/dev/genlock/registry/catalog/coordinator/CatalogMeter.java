@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Measures successive versions of the catalog. It visits the rosters, and of the other tables only the rows that have changed since the last version, which it retains. One thread at a time may use it.
+ * Measures successive versions of the catalog. It visits the rosters, and of the other tables only
+ * the rows that have changed since the last version, which it retains. One thread at a time may use
+ * it.
  */
 final class CatalogMeter {
   private final RetainedSize stateSize = new RetainedSize();
@@ -28,13 +30,18 @@ final class CatalogMeter {
     this(CatalogState.EMPTY, ClusterImage.EMPTY);
   }
 
-  /** Creates a meter that omits the rows of this version. Only the differences between its results count, and only while the nodes and shard counts stay the same. */
+  /**
+   * Creates a meter that omits the rows of this version. Only the differences between its results
+   * count, and only while the nodes and shard counts stay the same.
+   */
   CatalogMeter(CatalogState state, ClusterImage image) {
     lastState = state;
     lastImage = image;
   }
 
-  /** Returns the size of this version. All rows may be new, so it must not run on the event loop. */
+  /**
+   * Returns the size of this version. All rows may be new, so it must not run on the event loop.
+   */
   CatalogSize measureSize(CatalogState state, ClusterImage image) {
     stateSize.addValue(ChangedRows.selectRows(state, lastState));
     stateSize.removeValue(ChangedRows.selectRows(lastState, state));
@@ -43,8 +50,7 @@ final class CatalogMeter {
     lastState = state;
     lastImage = image;
     generationCountsByKeyspace.values().removeIf(count -> count == 0);
-    long replicaBytes =
-        CatalogSize.estimateReplicatedBytes(image, generationCountsByKeyspace);
+    long replicaBytes = CatalogSize.estimateReplicatedBytes(image, generationCountsByKeyspace);
     long sharedBytes = imageBytes + measureRosterBytes(image);
     return new CatalogSize(
         sharedBytes + derivedBytes + replicaBytes,
@@ -55,7 +61,11 @@ final class CatalogMeter {
   /** Adds {@code rows} to the totals if {@code sign} is 1, and subtracts them if it is -1. */
   private void countImageRows(ClusterImage rows, int sign) {
     ImageDelta decoded = rows.computeDeltaFrom(ClusterImage.EMPTY);
-    imageBytes += sign * (measureBytes(decoded) - measureBytes(decoded.erasures()) - measureBytes(decoded.rosters()));
+    imageBytes +=
+        sign
+            * (measureBytes(decoded)
+                - measureBytes(decoded.erasures())
+                - measureBytes(decoded.rosters()));
     derivedBytes += sign * CatalogSize.estimateDerivedBytes(rows);
     erasureBytes += sign * CatalogSize.estimateErasures(rows.erasures().values()).erasureBytes();
     rows.sources().values().forEach(source -> countGeneration(source.keyspaceId(), sign));

@@ -16,19 +16,17 @@ import dev.genlock.registry.catalog.state.LoadReservation;
 import dev.genlock.registry.catalog.state.LoadReservation.LoadId;
 import dev.genlock.registry.placement.CapacityModel;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,7 +209,8 @@ final class MemoryLedger {
           return view != null && view.state() == GenerationState.BACKFILLING;
         };
     backfilledRowCounts.keySet().removeIf(isBackfilling.negate());
-    Map<String, Integer> viewIds = leader.stateMachine.getState().views().unretiredIdsByFingerprint();
+    Map<String, Integer> viewIds =
+        leader.stateMachine.getState().views().unretiredIdsByFingerprint();
     long nowNanos = leader.host.getLoop().getNanoTime();
     viewMeasurements
         .entrySet()

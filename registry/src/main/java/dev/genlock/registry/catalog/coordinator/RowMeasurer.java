@@ -62,7 +62,8 @@ final class RowMeasurer {
   private final Map<Integer, CompletableFuture<List<Row>>> pendingSamples = new HashMap<>();
 
   /** Spares each load the compilation of all views of its source. It has weak identity keys. */
-  private final Map<ViewDefinition, List<Long>> columnIdsByView = new MapMaker().weakKeys().makeMap();
+  private final Map<ViewDefinition, List<Long>> columnIdsByView =
+      new MapMaker().weakKeys().makeMap();
 
   RowMeasurer(Leader leader) {
     this.leader = leader;

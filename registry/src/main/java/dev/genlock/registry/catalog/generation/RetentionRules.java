@@ -15,8 +15,8 @@ import dev.genlock.registry.catalog.state.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the rules that a source's {@code retention} adds to an apply. */
@@ -87,7 +87,10 @@ final class RetentionRules {
         && evidence.sources().stream().anyMatch(report -> report.sourceId() == sourceId);
   }
 
-  /** Refuses an unretired view generation that would serve rows which its source has removed. If {@code editor} has changed no source, it checks only the changed views. */
+  /**
+   * Refuses an unretired view generation that would serve rows which its source has removed. If
+   * {@code editor} has changed no source, it checks only the changed views.
+   */
   static void checkViews(CatalogEditor editor) {
     List<Refusal> refusals = new ArrayList<>();
     Set<Integer> viewIds =
