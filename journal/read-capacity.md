@@ -102,6 +102,9 @@ after the release, in which the loops preempt that thread, so it overstates the 
 
 The p99 hardly depends on the rate, which points to stalls and not to the work per vector. Write p99 was 96 to 444 ms, against mostly 38 to 114 ms in the runs above.
 
+One more run of that commit had 100,000 customers and no mass rollout. Write p99 was 56 to 73 ms, so the mass rollout probably causes the long writes. Read p99 was 18, 31 and 39 ms at
+900,000, 1,200,000 and 1,450,000 vectors/s, but the wait was 467 s, so that run cannot tell whether reads regressed.
+
 ## What is left
 
 - Find the stalls of the last section. No capacity search has been run.
