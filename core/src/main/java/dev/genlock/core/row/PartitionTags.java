@@ -1,5 +1,6 @@
 package dev.genlock.core.row;
 
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.GenlockException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +46,17 @@ public final class PartitionTags {
 
   /** Returns the error for an input that offsets cannot order, because of {@code violation}. */
   public static GenlockException createRefusal(String sourceName, String violation) {
+    String declaredName = Names.removeGroupingSuffix(sourceName);
+    // In a later grouping, the two records are a moved event and its retraction.
+    String movedEventRemedy =
+        declaredName.equals(sourceName)
+            ? ""
+            : " An event is then missing from %s if its retraction under another key has the same record timestamp, so if every record has a _created_time, add \"tie_order: created_time\" instead."
+                .formatted(sourceName);
     return GenlockException.invalidArgument(
         ("%s, so offsets cannot order records of equal event time. Add the line"
-                + " \"tie_order: timestamp\" to source %s and apply it.")
-            .formatted(violation, sourceName));
+                + " \"tie_order: timestamp\" to source %s and apply it.%s")
+            .formatted(violation, declaredName, movedEventRemedy));
   }
 
   private static String describeTag(int tag) {

@@ -11,12 +11,17 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.core.row.EventFanOut;
 import dev.genlock.core.row.EventKey;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowPosition;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.KeyFormat;
@@ -31,8 +36,22 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
+  private static final SourceDefinition EVENTS =
+      DefinitionParser.parse(
+              "features.yaml",
+              """
+                entities: [{name: store, key: id, type: string}, {name: zone, key: zone, type: string}]
+                sources:
+                  - {name: stats, timestamp_field: time, event_id: n, max_lag: 1m, max_idle: 1m, columns: [{name: n, type: int64}],
+                     groupings: [{entities: [store], retention: 1d}, {entities: [zone], retention: 1d}]}
+                """)
+          .resolve(DefinitionLookup.EMPTY)
+          .sources()
+          .getFirst();
+
   private @Nullable String revision;
   private @Nullable KeyFormat keyFormat;
   private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
@@ -132,19 +151,7 @@ class RecordDecoderTest {
 
   @Test
   void eventIsIdentifiedByItsValueAlone() {
-    SourceDefinition events =
-        DefinitionParser.parse(
-                "features.yaml",
-                """
-                entities: [{name: store, key: id, type: string}, {name: zone, key: zone, type: string}]
-                sources:
-                  - {name: stats, timestamp_field: time, event_id: n, max_lag: 1m, max_idle: 1m, columns: [{name: n, type: int64}],
-                     groupings: [{entities: [store], retention: 1d}, {entities: [zone], retention: 1d}]}
-                """)
-            .resolve(DefinitionLookup.EMPTY)
-            .sources()
-            .getFirst();
-    RecordDecoder decoder = createDecoder(events, EpochUnit.S, null);
+    RecordDecoder decoder = createDecoder(EVENTS, EpochUnit.S, null);
     byte[] key = EventKey.encode("a".getBytes(UTF_8), 1_800_000_000_000_000L, 7L);
 
     assertThat(
@@ -166,8 +173,37 @@ class RecordDecoderTest {
     assertThatThrownBy(() -> decoder.decodeRecord(createRecord("a", null)))
         .isInstanceOf(AmbiguousRecordException.class)
         .hasMessageContaining("_delete");
-    assertThatThrownBy(() -> createDecoder(events, null, Envelope.DEBEZIUM))
+    assertThatThrownBy(() -> createDecoder(EVENTS, null, Envelope.DEBEZIUM))
         .hasMessageContaining("does not apply to the event source");
+  }
+
+  @Test
+  @ExpectedToFail(value = "moved-event-ties-with-retraction", withExceptions = AssertionError.class)
+  void eventThatMovesToAnotherPartitionStaysInItsOtherGroupings() {
+    RowPosition retraction = computeZonePosition("a", true, 0, 9);
+    RowPosition moved = computeZonePosition("b", false, 1, 0);
+
+    assertThat(moved).isGreaterThan(retraction);
+  }
+
+  /** Returns the position of a record's copy in the grouping by zone. All timestamps are equal. */
+  private RowPosition computeZonePosition(String id, boolean isDelete, int partition, long offset) {
+    byte[] value =
+        JsonCodec.getMapper()
+            .writeValueAsBytes(
+                Map.of("id", id, "zone", "z", "n", 7, "time", "2027-01-01", "_delete", isDelete));
+    ConsumerRecord<byte[], byte[]> record =
+        new ConsumerRecord<>("stats", partition, offset, id.getBytes(UTF_8), value);
+    DecodedRow row = createDecoder(EVENTS, null, null).decodeRecord(record);
+    byte[] bytes =
+        new RecordPositioner(createSettings(null, null), TieOrder.TIMESTAMP, 2)
+            .positionRow(record, row);
+    RowBlockWriter block = new RowBlockWriter();
+    block.append(5, row.key(), 0, row.key().length, bytes, 0, bytes.length);
+    RowBlockReader copy =
+        new EventFanOut(EVENTS).splitRows(block.toByteArray()).get(1).createReader();
+    copy.next();
+    return RowPosition.read(copy.getBuffer(), copy.getRowOffset(), copy.getRowLength());
   }
 
   private RecordDecoder createDecoder() {
@@ -187,26 +223,31 @@ class RecordDecoderTest {
 
   private RecordDecoder createDecoder(
       SourceDefinition definition, @Nullable EpochUnit epochUnit, @Nullable Envelope envelope) {
-    IngestSettings settings =
-        new IngestSettings(
-            new GenerationName("stats", 1),
-            revision,
-            "kafka",
-            "stats",
-            null,
-            epochUnit,
-            100,
-            Map.of("bootstrap.servers", "unused"),
-            RecordFormat.JSON,
-            null,
-            null,
-            keyFormat,
-            missingRevisionPolicy,
-            null,
-            envelope,
-            StopOverrides.NONE);
     return new RecordDecoder(
-        new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()), settings, null);
+        new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()),
+        createSettings(epochUnit, envelope),
+        null);
+  }
+
+  private IngestSettings createSettings(
+      @Nullable EpochUnit epochUnit, @Nullable Envelope envelope) {
+    return new IngestSettings(
+        new GenerationName("stats", 1),
+        revision,
+        "kafka",
+        "stats",
+        null,
+        epochUnit,
+        100,
+        Map.of("bootstrap.servers", "unused"),
+        RecordFormat.JSON,
+        null,
+        null,
+        keyFormat,
+        missingRevisionPolicy,
+        null,
+        envelope,
+        StopOverrides.NONE);
   }
 
   private static ConsumerRecord<byte[], byte[]> createRow(String recordKey, String id) {

@@ -1,0 +1,32 @@
+# An independent test of windowed aggregates
+
+## Method
+
+A brute-force model in Python, which shares no code with the product, checked local clusters of 1 to 6 store nodes.
+Its source had four groupings, one of them composite and one with a retention of 40 s, and 17 to 20 features for each window.
+It mixed duplicates, corrections, retractions and moved events from HTTP, Python, three file formats and Kafka with replace loads, rollbacks, erasures and new windows.
+Meanwhile nodes were killed or paused, and keyspaces were resharded or delayed. Killing all nodes stood in for a power loss, so no unsynced write was lost.
+
+No value differed after an acknowledged change. A read during an erasure can see the id nulled in only some events, which the model had not expected and the manual now states.
+
+## A retraction with a null key
+
+The retraction cannot reach that grouping, and the event goes on counting there.
+
+| Option | Outcome |
+|---|---|
+| Read the keys from the stored event | Not built. A retraction may precede its event, and a repeated write finds only a tombstone. |
+| Refuse it in every write | Built and dropped. `EventCrossingTest` rightly retracts events without that key, and a push or a record already refuses an absent field. |
+| Refuse it in a file, unless the row repeats a value | Chosen. Only a table cannot tell an omitted key from a null one. |
+
+A DataFrame has the same ambiguity, but reaches the gateway as a push, so it is accepted.
+
+## The gate
+
+It now checks the windows that the new routes read. A deployment that already reads the generation passes it again only for a longer window, so an ordinary promotion during a gap stays possible.
+
+## Open: `moved-event-ties-with-retraction`
+
+A later grouping identifies an event without its first key. A Kafka producer that changes that key therefore sends two versions of one row through two partitions.
+Under `tie_order: timestamp`, equal timestamps leave the order to unrelated offsets: 4 of 8 moved events were missing from their zone. Under `created_time` none was.
+Adding the first key to the identity would end the tie, but an erasure would then have to rewrite row keys.
