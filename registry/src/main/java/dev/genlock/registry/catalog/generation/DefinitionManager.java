@@ -397,19 +397,13 @@ public final class DefinitionManager {
   private void indexDeployments(CheckedDefinitions definitions) {
     definitions.views().forEach(view -> deploymentsByView.put(view.body().name(), new TreeSet<>()));
     definitions.requestViews().forEach(view -> deploymentsByView.put(view.name(), new TreeSet<>()));
-    BitSet viewIds = new BitSet();
-    deploymentsByView.keySet().forEach(name -> editor.views.getAllIds(name).forEach(viewIds::set));
+    Set<String> appliedNames = deploymentsByView.keySet();
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
-      for (Route route : deployment.routes()) {
-        if (!route.mayUseAnyView(viewIds)) {
-          continue;
-        }
-        for (StoredManifest.Binding binding :
-            editor.getManifest(route.manifestId()).listBindings()) {
-          Set<String> names = deploymentsByView.get(binding.view());
-          if (names != null) {
-            names.add(deployment.name());
-          }
+      Set<String> admittedNames = AdmittedViews.getViewNames(editor, deployment);
+      for (String name : appliedNames.size() < admittedNames.size() ? appliedNames : admittedNames) {
+        Set<String> deploymentNames = deploymentsByView.get(name);
+        if (deploymentNames != null && admittedNames.contains(name)) {
+          deploymentNames.add(deployment.name());
         }
       }
     }
