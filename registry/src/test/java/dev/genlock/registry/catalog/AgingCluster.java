@@ -17,15 +17,13 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A catalog on virtual time that gets 18,000 definition changes and 200,000 loads a year. */
+/** A catalog on virtual time that gets 18,000 definition changes a year, and loads between them. */
 final class AgingCluster extends DataVersionFixture {
   static final int YEARLY_CHANGE_COUNT = 18_000;
-  private static final int YEARLY_LOAD_COUNT = 200_000;
   private static final int SOURCE_COUNT = 100;
   private static final int VIEW_COUNT = 600;
   private static final int DEPLOYMENT_COUNT = 1200;
   private static final int MANIFEST_VIEW_COUNT = 8;
-  private static final Duration LOAD_INTERVAL = Duration.ofDays(365).dividedBy(YEARLY_LOAD_COUNT);
 
   /** What the users remove. */
   enum Cleanup {
@@ -40,6 +38,7 @@ final class AgingCluster extends DataVersionFixture {
   record ChangeTimes(long applyNanos, long backfillNanos, long promoteNanos) {}
 
   private final Cleanup cleanup;
+  private final int yearlyLoadCount;
   private final Random random = new Random(1);
   private final int[] generations = new int[VIEW_COUNT];
   private final int[][] viewsByDeployment = new int[DEPLOYMENT_COUNT][];
@@ -47,7 +46,8 @@ final class AgingCluster extends DataVersionFixture {
   private int loadCount;
   private int requestCount;
 
-  AgingCluster(Cleanup cleanup) {
+  AgingCluster(Cleanup cleanup, int yearlyLoadCount) {
+    this.yearlyLoadCount = yearlyLoadCount;
     this.cleanup = cleanup;
     host.checkReplica = false;
     host.freeBytes = 1L << 40;
@@ -80,7 +80,7 @@ final class AgingCluster extends DataVersionFixture {
   /** Runs the loads that are due, then changes one view and promotes one deployment to it. */
   ChangeTimes runChange() {
     changeCount++;
-    while (loadCount < (long) changeCount * YEARLY_LOAD_COUNT / YEARLY_CHANGE_COUNT) {
+    while (loadCount < (long) changeCount * yearlyLoadCount / YEARLY_CHANGE_COUNT) {
       runLoad();
     }
     int deployment = random.nextInt(DEPLOYMENT_COUNT);
@@ -107,7 +107,7 @@ final class AgingCluster extends DataVersionFixture {
 
   /** Loads the sources in turn. The even ones are replaced, and the odd ones merged. */
   private void runLoad() {
-    advanceTime(LOAD_INTERVAL);
+    advanceTime(Duration.ofDays(365).dividedBy(yearlyLoadCount));
     int index = loadCount++ % SOURCE_COUNT;
     String source = "s" + index;
     Instant asOf = getNow();

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Compares the catalog of a new cluster with one that has been in use. The arguments are the number
- * of definition changes, of which 18,000 are a year, and a {@link Cleanup}.
+ * of definition changes, of which 18,000 are a year, the loads per year, and a {@link Cleanup}.
  */
 public final class YearBenchmark {
   private static final int ROUND_COUNT = 3;
@@ -25,8 +25,9 @@ public final class YearBenchmark {
 
   public static void main(String[] arguments) {
     int changeCount = Integer.parseInt(arguments[0]);
-    Cleanup cleanup = Cleanup.valueOf(arguments[1].toUpperCase(Locale.ROOT));
-    AgingCluster aged = new AgingCluster(cleanup);
+    int yearlyLoadCount = Integer.parseInt(arguments[1]);
+    Cleanup cleanup = Cleanup.valueOf(arguments[2].toUpperCase(Locale.ROOT));
+    AgingCluster aged = new AgingCluster(cleanup, yearlyLoadCount);
     CatalogMeterCheck meter = new CatalogMeterCheck();
     printSizes(aged, meter);
     while (aged.getChangeCount() < changeCount) {
@@ -36,7 +37,7 @@ public final class YearBenchmark {
       }
     }
     // Both are timed last and alternately, so that they run the same compiled code.
-    AgingCluster fresh = new AgingCluster(cleanup);
+    AgingCluster fresh = new AgingCluster(cleanup, yearlyLoadCount);
     for (int round = 0; round < ROUND_COUNT; round++) {
       printTimes("new ", fresh);
       printTimes("aged", aged);

@@ -16,7 +16,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
-import dev.genlock.core.image.Route;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.DefinitionsReply;
@@ -28,9 +27,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.GenerationRecord;
 import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.PackedValue;
-import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -400,7 +397,8 @@ public final class DefinitionManager {
     Set<String> appliedNames = deploymentsByView.keySet();
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
       Set<String> admittedNames = AdmittedViews.getViewNames(editor, deployment);
-      for (String name : appliedNames.size() < admittedNames.size() ? appliedNames : admittedNames) {
+      for (String name :
+          appliedNames.size() < admittedNames.size() ? appliedNames : admittedNames) {
         Set<String> deploymentNames = deploymentsByView.get(name);
         if (deploymentNames != null && admittedNames.contains(name)) {
           deploymentNames.add(deployment.name());
