@@ -8,9 +8,11 @@ import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -28,6 +30,9 @@ final class ReshardPlanner {
   /** Each old primary must still reach every new shard, within its budget of frames. */
   private static final long SEAL_TIMEOUT_PER_NEW_SHARD_NANOS = 5_000_000L;
 
+  /** The timeout doubles after each seal that has timed out, so that a slow cluster switches too. */
+  private static final int MAX_SEAL_TIMEOUT_DOUBLING_COUNT = 2;
+
   private record Report(long phaseEpoch, long receivedNanos) {}
 
   /**
@@ -38,6 +43,7 @@ final class ReshardPlanner {
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Mismatch> mismatches = new HashMap<>();
   private final Map<Long, Long> firstSeenNanosByPhaseEpoch = new HashMap<>();
+  private final Set<Long> timedOutSealEpochs = new HashSet<>();
 
   void recordReady(NodeMessage.ReshardReady message, long nowNanos) {
     reports.put(message.shardId(), new Report(message.phaseEpoch(), nowNanos));
@@ -71,9 +77,7 @@ final class ReshardPlanner {
             case SEALED ->
                 ready && isProgressRecorded.test(keyspace)
                     ? Reshard.Phase.SWITCHED
-                    : elapsedNanos
-                            > SEAL_TIMEOUT_NANOS
-                                + SEAL_TIMEOUT_PER_NEW_SHARD_NANOS * reshard.idleShardIds().size()
+                    : elapsedNanos > computeSealTimeoutNanos(reshard)
                         ? Reshard.Phase.COPYING
                         : Reshard.Phase.SEALED;
             case SWITCHED ->
@@ -83,6 +87,9 @@ final class ReshardPlanner {
                     : Reshard.Phase.SWITCHED;
           };
       if (next != reshard.phase()) {
+        if (next == Reshard.Phase.COPYING) {
+          timedOutSealEpochs.add(reshard.phaseEpoch());
+        }
         return new ReshardStep.Advance(keyspace.id(), reshard.phaseEpoch(), next);
       }
     }
@@ -99,6 +106,7 @@ final class ReshardPlanner {
     if (!isRunning) {
       reports.clear();
       firstSeenNanosByPhaseEpoch.clear();
+      timedOutSealEpochs.clear();
     }
     mismatches.keySet().retainAll(layouts.keySet());
     ReshardStep start = null;
@@ -187,6 +195,13 @@ final class ReshardPlanner {
     }
     return new ReshardStep.Start(
         keyspaceId, keyspace.shardIds().getFirst(), shardCount, measured.isDelayed());
+  }
+
+  private long computeSealTimeoutNanos(Reshard reshard) {
+    long earlierCount =
+        timedOutSealEpochs.stream().filter(epoch -> epoch < reshard.phaseEpoch()).count();
+    return (SEAL_TIMEOUT_NANOS + SEAL_TIMEOUT_PER_NEW_SHARD_NANOS * reshard.idleShardIds().size())
+        << Math.min(earlierCount, MAX_SEAL_TIMEOUT_DOUBLING_COUNT);
   }
 
   /** Returns whether half of each shard's live delayed replicas answer reads. */

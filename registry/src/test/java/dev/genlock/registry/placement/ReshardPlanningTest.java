@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
@@ -12,11 +13,13 @@ import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The store nodes never report a reshard as ready, so it stays in its first phase. */
+/** The store nodes do not report a reshard as ready by themselves, so it keeps its first phase. */
 class ReshardPlanningTest {
   private final TestRegistry registry = new TestRegistry(3);
 
@@ -86,6 +89,30 @@ class ReshardPlanningTest {
 
     registry.startStore("n9", "zone0");
     registry.loop.runUntil(20_000, () -> getKeyspace().reshard() != null);
+  }
+
+  @Test
+  void sealTimeoutDoublesTwiceAndStartsAgainWithTheNextReshard() {
+    startReshard(12);
+    assertThat(IntStream.range(0, 4).mapToLong(_ -> measureSealSeconds()))
+        .containsExactly(2L, 4L, 8L, 8L);
+
+    cancelReshard();
+    registry.loop.runForMillis(1_000);
+    startReshard(9);
+    assertThat(measureSealSeconds()).isEqualTo(2);
+  }
+
+  /** Returns the whole seconds of a seal in which no shard reports. */
+  private long measureSealSeconds() {
+    Reshard reshard = getKeyspace().reshard();
+    FakeStoreNode store = registry.stores.get("n0");
+    Stream.concat(getKeyspace().shardIds().stream(), reshard.idleShardIds().stream())
+        .forEach(id -> store.sendMessage(new NodeMessage.ReshardReady(id, reshard.phaseEpoch())));
+    registry.loop.runUntil(1_000, () -> getKeyspace().reshard().phase() == Reshard.Phase.SEALED);
+    long startNanos = registry.loop.getNanoTime();
+    registry.loop.runUntil(20_000, () -> getKeyspace().reshard().phase() == Reshard.Phase.COPYING);
+    return TimeUnit.NANOSECONDS.toSeconds(registry.loop.getNanoTime() - startNanos);
   }
 
   @Test
