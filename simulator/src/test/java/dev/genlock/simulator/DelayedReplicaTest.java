@@ -74,6 +74,19 @@ class DelayedReplicaTest extends SourceClusterFixture {
   }
 
   @Test
+  void readsContinueWhileTheRegistryAVoterAndAReplicaAreDown() {
+    cluster.registryServers.forEach(server -> server.crash(false, CUT_NANOS));
+    offerLoad(4000, 0);
+    assertThat(awaitMaximum(writeMillis)).isLessThan(750);
+
+    getStore(1).crash(false, CUT_NANOS);
+    getStore(6).crash(false, CUT_NANOS);
+    offerLoad(5000, WRITTEN_KEY_COUNT);
+
+    assertThat(awaitMaximum(readMillis)).isLessThan(100);
+  }
+
+  @Test
   void votersAnswerSlowlyWithoutAnyReplica() {
     for (int number = 4; number <= 6; number++) {
       getStore(number).crash(false, DOWN_NANOS);

@@ -7,12 +7,14 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DelegateTerm;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.state.Command;
 import dev.genlock.simulator.machine.SimulatedHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -122,6 +124,59 @@ class LeaseDelegateTest extends SourceClusterFixture {
     assertThat(cluster.storeServers).allMatch(store -> store.getEpoch() == epoch + 1);
   }
 
+  /** One of the three cases informs the client's metadata node. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void readOfAMovedRouteContinuesAtNodesThatLackItsEpoch(int informedNumber) {
+    startServing(3);
+    String definitions =
+        DEFINITIONS.formatted("orders").replace("max_staleness: never", "max_staleness: 1d");
+    callAdmin(
+        new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("a.yaml", definitions))));
+    runForMillis(3000);
+    manifest = callAdmin(new AdminRequest.CreateManifest(List.of("orders_view@1,2:text"), true));
+    promote("eta");
+    reader = awaitResult(client.openReaderAsync("eta", manifest));
+    SimulatedStoreServer informed = getStore(informedNumber);
+    List<SimulatedStoreServer> others =
+        cluster.storeServers.stream().filter(store -> !store.equals(informed)).toList();
+    SimulatedHost leader = cluster.consensus.findLeaderHost();
+    others.forEach(
+        store -> cluster.network.slowDown(leader, store.getHost(), CUT_NANOS, SECOND_NANOS / 5));
+    runForMillis(1000);
+    long epoch = cluster.getImage().epoch();
+    CompletableFuture<?> _ =
+        client.callAdminAsync(new AdminRequest.PromoteView("orders_view", 2, null, null));
+    runUntil(() -> informed.getEpoch() > epoch);
+    stopRegistry(Outage.KILLED, 1000);
+    runForMillis(2);
+    assertThat(others).allMatch(store -> store.getEpoch() == epoch);
+
+    assertReadsSucceed(5, false);
+
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", 1))).getGeneration(0)).isEqualTo(2);
+  }
+
+  /** The registry marks the five nodes as failed, and the client learns that from the sixth. */
+  @Test
+  @ExpectedToFail(
+      value = "registry-with-few-stores-fails-reads",
+      withExceptions = AssertionError.class)
+  void partitionOfTheRegistryAndOneStoreFailsNoRead() {
+    startServing(6);
+    for (SimulatedStoreServer store : cluster.storeServers.subList(1, 6)) {
+      cutFromRegistry(store, 1000);
+      cutLink(store.getHost(), getStore(1).getHost());
+    }
+    for (int step = 0; step < 100; step++) {
+      CompletableFuture<?> _ = writeAllKeys();
+      CompletableFuture<?> _ = reader.getVectorAsync(Map.of("id", step));
+      runForMillis(100);
+    }
+
+    assertReadsSucceed(5, false);
+  }
+
   @Test
   void firstReadLongAfterARevocationIsRefusedDuringAnElection() {
     startServing(3);
@@ -219,6 +274,45 @@ class LeaseDelegateTest extends SourceClusterFixture {
 
     awaitResult(change);
     assertWritesSucceedWithin(10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lost-delegate-disks-need-an-operator",
+      withExceptions = AssertionError.class)
+  void powerLossWithEmptyDisksOfMostDelegatesNeedsNoOperator() {
+    restartStoresWithEmptyDisksOfThreeDelegates();
+
+    assertWritesSucceedWithin(25_000);
+  }
+
+  @Test
+  void operatorConfirmsTheEndOfADelegateWhoseNodeRunsWithAnEmptyDisk() {
+    String nodeId = restartStoresWithEmptyDisksOfThreeDelegates().getFirst().getHost().getName();
+    runForMillis(15_000);
+    assertThat(callAdmin(new AdminRequest.GetStatus(null, null, null)).warnings())
+        .anyMatch(text -> text.contains(nodeId) && text.contains("confirm-stopped"));
+
+    callAdmin(new AdminRequest.ConfirmNodeStopped(nodeId));
+
+    assertWritesSucceedWithin(10_000);
+  }
+
+  /** Returns those three, of which at most one has held a replica. */
+  private List<SimulatedStoreServer> restartStoresWithEmptyDisksOfThreeDelegates() {
+    startServing(9);
+    callAdmin(new AdminRequest.PinKeyspace(1, new Keyspace.Pin(1, null)));
+    runUntil(() -> cluster.getImage().rosters().size() == 1);
+    List<String> voterIds = cluster.getImage().rosters().values().iterator().next().durable();
+    List<SimulatedStoreServer> emptied =
+        cluster.storeServers.stream()
+            .filter(this::isDelegate)
+            .sorted(Comparator.comparing(store -> voterIds.contains(store.getHost().getName())))
+            .limit(3)
+            .toList();
+    cluster.storeServers.forEach(store -> store.crash(true, SECOND_NANOS));
+    emptied.forEach(store -> store.replaceDisk(true));
+    return emptied;
   }
 
   @Test

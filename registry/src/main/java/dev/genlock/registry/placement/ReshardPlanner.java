@@ -30,7 +30,9 @@ final class ReshardPlanner {
   /** Each old primary must still reach every new shard, within its budget of frames. */
   private static final long SEAL_TIMEOUT_PER_NEW_SHARD_NANOS = 5_000_000L;
 
-  /** The timeout doubles after each seal that has timed out, so that a slow cluster switches too. */
+  /**
+   * The timeout doubles after each seal that has timed out, so that a slow cluster switches too.
+   */
   private static final int MAX_SEAL_TIMEOUT_DOUBLING_COUNT = 2;
 
   private record Report(long phaseEpoch, long receivedNanos) {}
