@@ -10,15 +10,15 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.util.List;
 
 /**
- * Adds handlers behind Armeria's HTTP/1 codec. Armeria adds that only after a connection's first
- * bytes or its TLS handshake, so the first bytes are passed alone.
+ * Adds handlers behind Armeria's HTTP/1 codec, before the codec receives a request. Armeria adds
+ * the codec only after a connection's first bytes or its TLS handshake, and a request can arrive in
+ * the same read. The bytes are therefore passed in small slices until the protocol is known.
  */
 public final class Http1HandlerInstaller extends ChannelInboundHandlerAdapter {
-  /** Enough for Armeria to detect the protocol, and less than any request line. */
-  private static final int DETECTION_BYTES = 8;
+  /** Less than any request line, and than any encrypted TLS record. */
+  private static final int SLICE_BYTES = 8;
 
   private final List<ChannelHandler> handlers;
-  private int remainingBytes = DETECTION_BYTES;
 
   public Http1HandlerInstaller(List<ChannelHandler> handlers) {
     this.handlers = handlers;
@@ -27,19 +27,24 @@ public final class Http1HandlerInstaller extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
-    if (remainingBytes > 0) {
-      int length = Math.min(remainingBytes, bytes.readableBytes());
-      remainingBytes -= length;
-      context.fireChannelRead(bytes.readRetainedSlice(length));
+    while (bytes.isReadable() && context.channel().isActive()) {
+      context.fireChannelRead(bytes.readBytes(Math.min(SLICE_BYTES, bytes.readableBytes())));
+      if (tryInstallHandlers(context.pipeline())) {
+        context.fireChannelRead(bytes);
+        context.pipeline().remove(this);
+        return;
+      }
     }
-    ChannelPipeline pipeline = context.pipeline();
+    bytes.release();
+  }
+
+  /** Returns false while the protocol is unknown. HTTP/2 gets no handlers. */
+  private boolean tryInstallHandlers(ChannelPipeline pipeline) {
     ChannelHandlerContext codec = pipeline.context(CombinedChannelDuplexHandler.class);
-    if (codec != null) {
-      handlers.reversed().forEach(handler -> pipeline.addAfter(codec.name(), null, handler));
+    if (codec == null) {
+      return pipeline.get(Http2ConnectionHandler.class) != null;
     }
-    context.fireChannelRead(bytes);
-    if (codec != null || pipeline.get(Http2ConnectionHandler.class) != null) {
-      pipeline.remove(this);
-    }
+    handlers.reversed().forEach(handler -> pipeline.addAfter(codec.name(), null, handler));
+    return true;
   }
 }
