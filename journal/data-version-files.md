@@ -55,8 +55,8 @@ About 12 s of a restart or rebuild are not row work: two commands, the JVM, the 
 ## Wrong guesses and failures
 
 - Storing a table's seed, to insert in index order, was dropped unbuilt: the file of a growing table is uneven, and would form long probe runs.
-- `RowFileFaultTest` exceeded the scheduler's event limit. A merge that waited for an archive counted the wait as scanned rows, and ran rounds without a pause. The test's waits were shortened before that was known;
-  its original timing was run again after the fix, and passed.
+- `RowFileFaultTest` exceeded the scheduler's event limit. A merge that waited for an archive counted the wait as scanned rows, and ran rounds without a pause. The test's waits were shortened before that was known.
+  It has its original timing again.
 - `RowFileEndToEndTest` found that a node exited if it met damage before its first image.
 - The mutation `file-of-fuzzy-scan` survived 40 seeds, so it has `CheckpointScanTest`.
 
@@ -73,6 +73,5 @@ About 12 s of a restart or rebuild are not row work: two commands, the JVM, the 
 
 - Rollbacks and loads by reference, or at least with a cheaper insert: applying rows is 40% of the shard loops' time, half of it cache misses.
 - A rebuild's sender scans its tables instead of sending its files, and backups scan too. Incremental backups need files that are equal on all replicas, or one fixed donor.
-- `archive-without-intact-copy-blocks-rollback`: an archive needs a state "lost", which refuses rollbacks and lets erasures, joins and reshards pass.
-- Random simulator runs tear and fail file writes, but only the scripted tests damage files. No test fills a real disk during a file write.
+- Random simulator runs tear and fail file writes, but only the scripted tests damage files. No test in the repository fills a real disk during a file write.
 - Nothing was measured at 10M rows on a quiet machine, or at 40M entities.

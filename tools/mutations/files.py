@@ -20,6 +20,18 @@ MUTATIONS = [
         "CheckpointScanTest",
     ),
     Mutation(
+        "archive-lost-despite-silent-voter",
+        [
+            (
+                "ArchiveRepairer",
+                "REFUSAL_ROUND_COUNT * search.donorIds.size()",
+                "Math.min(1, search.donorIds.size())",
+            )
+        ],
+        "simulator",
+        "RowFileFaultTest",
+    ),
+    Mutation(
         "file-damaged-copy",
         [("TableCopy", "file == null || file.isDamaged()", "file == null")],
         "simulator",

@@ -1,5 +1,6 @@
 package dev.genlock.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureBatch;
@@ -8,6 +9,8 @@ import dev.genlock.client.ReplaceLoad;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.admin.DataVersionsReply;
+import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.simulator.machine.SimulatedDisk;
 import dev.genlock.simulator.machine.WriteFault;
 import java.time.Instant;
@@ -20,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every data version survives faults of the files that hold it. */
 class RowFileFaultTest extends SourceClusterFixture {
@@ -28,7 +31,7 @@ class RowFileFaultTest extends SourceClusterFixture {
   private static final long DOWN_NANOS = 300_000_000;
 
   /** These cover a load, its switch and the checkpoints that follow, or else a join. */
-  private static final int[] FAULT_DELAY_MILLIS = {20, 80, 250, 900};
+  private static final int[] FAULT_DELAY_MILLIS = {20, 60, 150, 400, 900};
 
   enum Fault {
     POWER_LOSS,
@@ -75,7 +78,7 @@ class RowFileFaultTest extends SourceClusterFixture {
       assertThat(damagedIds).isNotEmpty();
       damagedIds.forEach(disk::damageRowFile);
       runUntil(() -> disk.listRowFiles().stream().noneMatch(damagedIds::contains));
-      runForMillis(5000);
+      runForMillis(15_000);
       assertThat(getStore(number).getCount("genlock.store.archives.repaired")).isPositive();
     }
     cluster.storeServers.forEach(store -> store.crash(true, DOWN_NANOS));
@@ -128,23 +131,81 @@ class RowFileFaultTest extends SourceClusterFixture {
         .hasSizeGreaterThan(fileIds.size());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "archive-without-intact-copy-blocks-rollback",
-      withExceptions = AssertionError.class)
-  void rollbackToAnArchiveThatNoVoterCanRepairFails() {
-    replicationFactor = 1;
-    startCluster(1);
-    int version = replaceAllRows(0);
-    replaceAllRows(1);
-    runForMillis(4000);
-    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(1));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rollbackToAnArchiveThatNoVoterCanRepairFails(int storeCount) {
+    int version = loadTwoVersions(storeCount);
+    cluster.storeServers.forEach(store -> injectFault(Fault.DAMAGE_WHILE_RUNNING, store));
 
     int changeId = callAdmin(new AdminRequest.RollBackSource("orders", 1, version)).changeId();
     runForMillis(5000);
 
     assertThat(callAdmin(new AdminRequest.GetDataChange("orders", 1, changeId)).state())
         .isEqualTo(DataChangeReply.State.FAILED);
+    assertThat(listVersions()).containsExactly(version + 1);
+    assertRows(1);
+    replaceAllRows(2);
+    rollBack(version + 1);
+    assertRows(1);
+  }
+
+  @Test
+  void erasurePassesAnArchiveThatNoVoterCanRepair() {
+    loadTwoVersions(3);
+    cluster.storeServers.forEach(store -> injectFault(Fault.DAMAGE_WHILE_RUNNING, store));
+
+    long epoch = callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("777")))).epoch();
+
+    runUntil(
+        () -> callAdmin(new AdminRequest.GetErasure(epoch)).state() == ErasureReply.State.PURGED);
+    cluster.storeServers.stream()
+        .flatMap(store -> store.getDisk().listContents().stream())
+        .forEach(bytes -> assertThat(new String(bytes, ISO_8859_1)).doesNotContain("key 777 "));
+  }
+
+  @Test
+  void archiveIsLostOnlyOnceAStoppedVoterReturnsWithoutItsDisk() {
+    int version = loadTwoVersions(3);
+    getStore(3).getHost().stopProcess(false);
+    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(1));
+    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(2));
+    runForMillis(15_000);
+    assertThat(listVersions()).contains(version);
+
+    getStore(3).replaceDisk(true);
+    getStore(3).start();
+
+    runUntil(() -> !listVersions().contains(version));
+    waitUntilHealthy();
+    assertRows(1);
+  }
+
+  @Test
+  void onlyIntactCopyRepairsBothOtherVoters() {
+    int version = loadTwoVersions(3);
+    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(1));
+    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(2));
+    runForMillis(10_000);
+    injectFault(Fault.DAMAGE_WHILE_RUNNING, getStore(3));
+
+    rollBack(version);
+    assertRows(0);
+  }
+
+  /** Returns the number of the first, which is archived. */
+  private int loadTwoVersions(int storeCount) {
+    replicationFactor = storeCount;
+    startCluster(storeCount);
+    int version = replaceAllRows(0);
+    replaceAllRows(1);
+    runForMillis(4000);
+    return version;
+  }
+
+  private List<Integer> listVersions() {
+    return callAdmin(new AdminRequest.GetDataVersions("orders", 1)).versions().stream()
+        .map(DataVersionsReply.Version::version)
+        .toList();
   }
 
   /** Fills the logs by rows that the served version hides. */
@@ -224,7 +285,7 @@ class RowFileFaultTest extends SourceClusterFixture {
 
   /** Also leaves time for a scrub and its repairs. */
   private void waitUntilHealthy() {
-    runForMillis(4000);
+    runForMillis(12_000);
     runUntil(
         () ->
             cluster.getImage().rosters().values().stream()

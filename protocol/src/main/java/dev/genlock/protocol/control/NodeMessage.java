@@ -219,7 +219,11 @@ public sealed interface NodeMessage {
     /** A keyspace's id and the {@code phaseEpoch} of its reshard. */
     RESHARD,
     /** The {@code tableId} and {@code stateEpoch} of a LOADING or MERGING data version. */
-    DATA_VERSION
+    DATA_VERSION,
+    /**
+     * The {@code tableId} and {@code stateEpoch} of an ARCHIVED version that cannot be repaired.
+     */
+    ARCHIVE_REPAIR
   }
 
   /**

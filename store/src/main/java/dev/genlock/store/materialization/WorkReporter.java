@@ -1,11 +1,13 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.WorkKind;
@@ -94,6 +96,7 @@ final class WorkReporter {
     if (writer.importFailure != null) {
       addReshardFailure(writer.getShardId(), writer.importFailure, reports);
     }
+    collectLostArchive(writer.getShardId(), reports);
     for (VersionMerge merge : writer.producer.background.getMerges()) {
       GenlockException failure = merge.findFailure();
       if (failure != null) {
@@ -115,6 +118,29 @@ final class WorkReporter {
           new NodeMessage.DataVersionReady(
               writer.getShardId(), version.tableId(), version.stateEpoch(), rowCount, 0, 0, 0, 0),
           reports);
+    }
+  }
+
+  /** A reshard that has not switched fails instead, because the serving shards have the rows. */
+  private void collectLostArchive(int shardId, Map<Subject, NodeMessage> reports) {
+    int versionId = Objects.requireNonNull(replicas.find(shardId)).findLostVersionId();
+    IndexedSource source = versionId == 0 ? null : node.generations.findSourceOfVersion(versionId);
+    if (source == null) {
+      return;
+    }
+    GenlockException failure =
+        new GenlockException(
+            ErrorCode.CONFLICT,
+            "no voter of shard %d has an intact copy of its archive".formatted(shardId));
+    addReshardFailure(shardId, failure, reports);
+    SourceGeneration generation = source.generation();
+    DataVersion version = generation.findVersion(versionId);
+    Keyspace keyspace = session.getImage().keyspaces().get(generation.keyspaceId());
+    if (version != null
+        && version.state() == DataVersion.State.ARCHIVED
+        && keyspace != null
+        && keyspace.shardIds().contains(shardId)) {
+      addFailure(WorkKind.ARCHIVE_REPAIR, versionId, version.stateEpoch(), failure, reports);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.archive.ArchiveRepair;
@@ -9,6 +10,7 @@ import dev.genlock.store.replication.PeerMessage.ArchiveRequest;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.Table;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,16 +18,31 @@ import org.slf4j.LoggerFactory;
 /**
  * Fetches a replica's damaged archives from another voter, page by page, and answers the requests
  * of the others. The replica keeps serving and voting meanwhile. A donor keeps no state.
+ *
+ * <p>An archive is lost if every other voter answers that it has no intact copy. A silent voter may
+ * have one, so the repair waits for it.
  */
 final class ArchiveRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveRepairer.class);
   private static final int RETRY_TICKS = 10;
   private static final int ABANDON_TICKS = 60;
 
+  /** Within one round, a copy could move from a voter that is asked late to one asked early. */
+  private static final int REFUSAL_ROUND_COUNT = 2;
+
   private final ShardReplica replica;
   private final ReplicaContext context;
   private @Nullable Fetch fetch;
   private int tickCount;
+  private int fetchCount;
+  private @Nullable Search search;
+
+  /** The answers of {@code donorIds}, who are asked in turn, about one damaged archive. */
+  private record Search(int versionId, long archiveId, List<String> donorIds, int refusalCount) {
+    Search withRefusalCount(int count) {
+      return new Search(versionId, archiveId, donorIds, count);
+    }
+  }
 
   private static final class Fetch {
     final ArchiveRepair repair;
@@ -57,8 +74,20 @@ final class ArchiveRepairer {
     }
   }
 
-  /** Abandons the running repair. */
+  /** Returns the table id of a data version of whose archive no voter has an intact copy, or 0. */
+  int findLostVersionId() {
+    return search != null && search.refusalCount >= REFUSAL_ROUND_COUNT * search.donorIds.size()
+        ? search.versionId
+        : 0;
+  }
+
+  /** Abandons the running repair, and forgets the refusals. */
   void close() {
+    search = null;
+    closeFetch();
+  }
+
+  private void closeFetch() {
     if (fetch != null) {
       fetch.repair.close();
       fetch = null;
@@ -68,8 +97,14 @@ final class ArchiveRepairer {
   /** A reader's archive has every row up to its commit index. */
   void handleRequest(String nodeId, ArchiveRequest request) {
     RowArchive archive = replica.getState().findArchive(request.versionId());
+    if (replica.isReceivingSnapshot() || (archive != null && archive.isDamaged())) {
+      context.links.send(
+          nodeId,
+          new ArchivePage(
+              request.shardId(), request.requestId(), 0, ArchivePage.NO_COPY, new byte[0]));
+      return;
+    }
     if (archive == null
-        || archive.isDamaged()
         || (request.cursor() != 0 && request.archiveId() != archive.getId())
         || request.term() != replica.getTerm()
         || !replica.getRoster().readers().contains(context.session.getSelf())
@@ -99,6 +134,12 @@ final class ArchiveRepairer {
         || !current.repair.isNeeded()) {
       return;
     }
+    if (page.nextCursor() == ArchivePage.NO_COPY) {
+      search = Objects.requireNonNull(search).withRefusalCount(search.refusalCount + 1);
+      closeFetch();
+      return;
+    }
+    search = Objects.requireNonNull(search).withRefusalCount(0);
     current.repair.addRows(page.rows());
     ArchiveRequest request = current.request;
     if (page.nextCursor() == Table.SCAN_END) {
@@ -125,34 +166,48 @@ final class ArchiveRepairer {
     ShardState state = replica.getState();
     for (int versionId : state.getArchiveIds()) {
       RowArchive archive = state.findArchive(versionId);
-      String donorId = archive != null && archive.isDamaged() ? chooseDonor() : null;
-      if (archive != null && donorId != null) {
-        long minIndex = replica.getLog().getCommitIndex();
-        fetch =
-            new Fetch(
-                archive.beginRepair(),
-                donorId,
-                new ArchiveRequest(
-                    state.getShardId(),
-                    replica.getTerm(),
-                    context.createId(),
-                    versionId,
-                    minIndex,
-                    0,
-                    0));
-        sendRequest(fetch);
+      if (archive != null && archive.isDamaged()) {
+        askNextDonor(versionId, archive);
         return;
       }
     }
+    search = null;
   }
 
-  private @Nullable String chooseDonor() {
-    List<String> nodeIds =
-        replica.getRoster().voters().stream()
-            .map(Roster.Voter::nodeId)
-            .filter(nodeId -> !nodeId.equals(context.session.getSelf().nodeId()))
-            .toList();
-    return nodeIds.isEmpty() ? null : nodeIds.get(context.loop.getRandom().nextInt(nodeIds.size()));
+  private void askNextDonor(int versionId, RowArchive archive) {
+    List<String> donorIds = listDonorIds();
+    Search initial = new Search(versionId, archive.getId(), donorIds, 0);
+    if (search == null || !search.withRefusalCount(0).equals(initial)) {
+      search = initial;
+    }
+    if (!donorIds.isEmpty()) {
+      fetch =
+          new Fetch(
+              archive.beginRepair(),
+              donorIds.get(Math.floorMod(fetchCount++, donorIds.size())),
+              new ArchiveRequest(
+                  replica.getState().getShardId(),
+                  replica.getTerm(),
+                  context.createId(),
+                  versionId,
+                  replica.getLog().getCommitIndex(),
+                  0,
+                  0));
+      sendRequest(fetch);
+    }
+  }
+
+  /** Returns the other voters, without those whose node was removed or has another disk. */
+  private List<String> listDonorIds() {
+    return replica.getRoster().voters().stream()
+        .filter(
+            voter -> {
+              NodeInfo node = context.session.getImage().nodes().get(voter.nodeId());
+              return node != null && node.diskId().equals(voter.diskId());
+            })
+        .map(Roster.Voter::nodeId)
+        .filter(nodeId -> !nodeId.equals(context.session.getSelf().nodeId()))
+        .toList();
   }
 
   /** The next retry sends a request that the write queue has no room for. */

@@ -214,7 +214,10 @@ public sealed interface PeerMessage {
   /** Answers an {@link ArchiveRequest}. */
   @SuppressWarnings("ArrayRecordComponent")
   record ArchivePage(int shardId, long requestId, long archiveId, long nextCursor, byte[] rows)
-      implements PeerMessage {}
+      implements PeerMessage {
+    /** As {@code nextCursor}: the voter has no intact copy of the archive. */
+    static final long NO_COPY = -2;
+  }
 
   /**
    * A delayed replica asks a voter for the entries after {@code heldIndex}.

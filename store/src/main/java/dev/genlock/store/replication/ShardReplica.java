@@ -139,6 +139,11 @@ public final class ShardReplica {
     }
   }
 
+  /** Returns the table id of a data version of whose archive no voter has an intact copy, or 0. */
+  public int findLostVersionId() {
+    return archiveRepairer.findLostVersionId();
+  }
+
   /** Returns whether every read sees the applied commands of {@code kind} for {@code tableId}. */
   public boolean isVisible(TableCommand.Kind kind, int tableId) {
     return publisher == null

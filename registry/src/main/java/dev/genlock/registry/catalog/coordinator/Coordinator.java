@@ -8,6 +8,7 @@ import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.GenerationManager;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
@@ -90,6 +91,8 @@ public final class Coordinator {
   private static void failWork(CatalogEditor editor, NodeMessage.WorkFailed failure) {
     if (failure.kind() == NodeMessage.WorkKind.RESHARD) {
       ReshardManager.failReshard(editor, failure);
+    } else if (failure.kind() == NodeMessage.WorkKind.ARCHIVE_REPAIR) {
+      DataVersionManager.expireLostVersion(editor, failure);
     } else {
       GenerationManager.failBackfill(editor, failure);
     }

@@ -7,6 +7,8 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataVersionsReply;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.continuity.Baseline;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
@@ -213,10 +215,46 @@ public final class DataVersionManager {
   }
 
   /**
-   * An archive also holds rows that earlier archives and a staged version need, so archives expire
-   * in the order in which they were made, and none while a version is staged.
+   * Ends the rollback window of the archived version that {@code failure} names, and of the earlier
+   * ones. A pending change fails, because it may need them. During a switch it does nothing, and
+   * the node repeats its report.
    */
+  public static void expireLostVersion(CatalogEditor editor, NodeMessage.WorkFailed failure) {
+    for (SourceGeneration source : List.copyOf(editor.image.sources.getAll().values())) {
+      DataVersion lost = source.findVersion(failure.id());
+      if (lost == null || lost.stateEpoch() != failure.epoch()) {
+        continue;
+      }
+      String name = Names.removeGroupingSuffix(source.definition().name());
+      String sourceName = editor.getWholeSourceName(source.id());
+      String reason =
+          "data version %d of %s and the versions archived before it have expired early: %s"
+              .formatted(lost.number(), sourceName, failure.reason());
+      DataChange pending = editor.getDataHistory(name).pending();
+      if (pending != null) {
+        DataChangeManager.failChange(
+            editor,
+            name,
+            pending.id(),
+            new Refusal(failure.code(), reason + "; load the files again"));
+      }
+      if (editor.getDataHistory(name).pending() == null) {
+        expireVersions(editor, name, getArchive(editor, source, lost).timeMicros());
+        editor.recordChange("archive lost", reason, List.of(sourceName));
+      }
+    }
+  }
+
   static void expireVersions(CatalogEditor editor, String sourceName) {
+    expireVersions(editor, sourceName, editor.nowMicros - editor.rollbackWindowMicros);
+  }
+
+  /**
+   * Removes the versions that were archived up to {@code untilMicros}. An archive also holds rows
+   * that earlier archives and a staged version need, so archives expire in the order in which they
+   * were made, and none while a version is staged.
+   */
+  private static void expireVersions(CatalogEditor editor, String sourceName, long untilMicros) {
     if (editor.getDataHistory(sourceName).pending() != null) {
       return;
     }
@@ -225,9 +263,8 @@ public final class DataVersionManager {
       List<DataVersion> archived = listArchivedVersions(source);
       int remainingCount = archived.size();
       for (DataVersion oldest : archived) {
-        long ageMicros = editor.nowMicros - getArchive(editor, source, oldest).timeMicros();
         if (remainingCount-- <= MAX_ARCHIVED_VERSION_COUNT
-            && ageMicros < editor.rollbackWindowMicros) {
+            && getArchive(editor, source, oldest).timeMicros() > untilMicros) {
           break;
         }
         removeVersion(editor, sourceName, sourceId, oldest);
