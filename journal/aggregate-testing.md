@@ -25,6 +25,11 @@ A DataFrame has the same ambiguity, but reaches the gateway as a push, so it is 
 
 It now checks the windows that the new routes read. A deployment that already reads the generation passes it again only for a longer window, so an ordinary promotion during a gap stays possible.
 
+## A missed retraction passed the gate
+
+A new source generation was loaded, and a producer then sent the old one a retraction or a late event. The new one was promoted with a wrong count.
+The comparison dated a change by its event time, which for these precedes the load, so it was exempt. An event's change is now dated by its created time if that is later.
+
 ## Open: `moved-event-ties-with-retraction`
 
 A later grouping identifies an event without its first key. A Kafka producer that changes that key therefore sends two versions of one row through two partitions.

@@ -58,6 +58,12 @@ MUTATIONS = [
         "EventLoadTest",
     ),
     Mutation(
+        "comparison-late-event",
+        [("StoredRow", "EventKey.isEventKey(key, 0, key.length)", "false")],
+        "store",
+        "PairComparisonTest",
+    ),
+    Mutation(
         "watermark-idle-cap",
         [("EventCoverage", "newestMicros + maxIdleMicros", "Long.MAX_VALUE")],
         "registry",

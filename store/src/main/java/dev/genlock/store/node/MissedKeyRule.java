@@ -22,7 +22,7 @@ record MissedKeyRule(
     boolean isTargetLater =
         leadMillis < 0 || (leadMillis == 0 && target.isCorrection() && !other.isCorrection());
     if (isTargetLater
-        || otherMicros <= request.declaredUntilMicros()
+        || getChangeMicros(other) <= request.declaredUntilMicros()
         || Math.max(target.eventMicros(), other.eventMicros()) < staleBeforeMicros) {
       return false;
     }
@@ -39,10 +39,14 @@ record MissedKeyRule(
     return Math.max(other.orderMicros(), request.other().asOfMicros());
   }
 
+  private long getChangeMicros(StoredRow other) {
+    return Math.max(other.changeMicros(), request.other().asOfMicros());
+  }
+
   /** Returns whether a key that only one of the generations holds is not missed. */
   private boolean isExempt(StoredRow target, StoredRow other) {
     Long historyUntilMicros = request.historyUntilMicros();
-    return getOtherMicros(other) <= request.exemptUntilMicros()
+    return getChangeMicros(other) <= request.exemptUntilMicros()
         || (other.equals(StoredRow.ABSENT) && target.orderMicros() < otherExpiredBeforeMicros)
         || (historyUntilMicros != null
             && other.orderMicros() <= request.other().asOfMicros()

@@ -2,6 +2,7 @@ package dev.genlock.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -19,6 +20,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PairComparisonTest {
   private static final int TARGET_ID = 1;
@@ -92,6 +95,37 @@ class PairComparisonTest {
     assertThat(finishWork().missedRow().timeMicros()).isEqualTo(2000);
     writeRow(TARGET_ID, 4321, 2);
     assertThat(finishWork()).isEqualTo(GenerationComparison.Result.MATCHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 10, false", "false, 11, true", "true, 10, false", "true, 11, true"})
+  void lateEventOrRetractionIsMissedIfItWasCreatedAfterTheBaselineAndTheDeclaration(
+      boolean isRetraction, long createdMillis, boolean isMissed) {
+    GenerationComparison request =
+        new GenerationComparison(
+            1, REQUEST.target(), REQUEST.other(), Long.MAX_VALUE, 10_000, 10_000, null);
+    comparison = new PairComparison(request, context, shards);
+    ShardState shard = addShard();
+    if (isRetraction) {
+      storeEvent(shard, TARGET_ID, 5, false);
+    }
+    storeEvent(shard, OTHER_ID, createdMillis, isRetraction);
+
+    assertThat(finishWork().missedRow() != null).isEqualTo(isMissed);
+  }
+
+  /** Stores a version of one event, whose time is 5 ms. */
+  private static void storeEvent(
+      ShardState shard, int tableId, long createdMillis, boolean isRetraction) {
+    byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
+    LittleEndian.putLong(row, RowHeader.EVENT_TIME_OFFSET, 5000);
+    LittleEndian.putLong(row, RowHeader.CREATED_TIME_OFFSET, createdMillis * 1000);
+    row[RowHeader.FLAGS_OFFSET] =
+        (byte) (RowHeader.SOURCE_FLAG | (isRetraction ? RowHeader.TOMBSTONE_FLAG : 0));
+    byte[] key = EventKey.encode(new byte[Long.BYTES], 5000, 1L);
+    RowBlockWriter block = new RowBlockWriter();
+    block.append(tableId, key, 0, key.length, row, 0, row.length);
+    shard.loadChunk(block.toByteArray());
   }
 
   @Test
