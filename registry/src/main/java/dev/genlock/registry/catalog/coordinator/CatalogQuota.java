@@ -195,8 +195,8 @@ final class CatalogQuota {
 
   private static String describeExcess(String node, long totalBytes, long addedBytes, long limit) {
     return ("the change adds %d bytes to the catalog, which would then take %d bytes of the heap of"
-            + " %s; the limit is %d. Retire unused generations and deployments, run 'genlock gc',"
-            + " or raise that node's --memory")
+            + " %s; the limit is %d. Retire unused generations and deployments, revoke unused"
+            + " manifests, run 'genlock gc', or raise that node's --memory")
         .formatted(addedBytes, totalBytes, node, limit);
   }
 
