@@ -39,6 +39,6 @@ Each has an expected failure in `LeaseDelegateTest`.
 |---|---|
 | Two expected failures deleted from `RevocationTest` | Only the revocation had a replacement. The other's raised an epoch without moving a route. `readOfAMovedRouteContinuesAtNodesThatLackItsEpoch` restores it. |
 | `ScenarioTest`'s node without the registry | Its replacement is as strict. |
-| `AlertEndToEndTest`, `ConsoleEndToEndTest` | Every alert still fires once. The console's banner for lost leases is no longer reached in a browser. |
+| `AlertEndToEndTest`, `ConsoleEndToEndTest` | Every alert still fires once. The console's old banner was deleted with its cause. |
 | `KeyState`, `RowPositionTest` and `StreamRowTest` for the row order | They follow the documented order. Three expected failures now pass, and the scenario no longer avoids the millisecond of an as-of time. |
 | `StreamRowTest`'s tied records of two partitions | The refusal moved from the write to the rollback, before which neither record is served. |

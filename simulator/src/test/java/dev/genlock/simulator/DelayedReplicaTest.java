@@ -99,6 +99,33 @@ class DelayedReplicaTest extends SourceClusterFixture {
     assertThat(awaitMaximum(readMillis)).isBetween(600L, 700L);
   }
 
+  /** The replicas hold entries whose indexes the recovered voter issues again. */
+  @Test
+  void replicasDiscardTheEntriesThatAForcedRecoveryLoses() {
+    getStore(1).getHost().stopProcess(false);
+    runForMillis(5000);
+    for (int count = 0; count < 10; count++) {
+      awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "lost")));
+    }
+    getStore(2).getHost().stopProcess(false);
+    getStore(3).getHost().stopProcess(false);
+    getStore(1).start();
+    runForMillis(10_000);
+
+    for (int shardId : cluster.getImage().rosters().keySet()) {
+      callAdmin(new AdminRequest.RecoverShard(shardId));
+    }
+    getStore(2).start();
+    getStore(3).start();
+    awaitResult(writer.writeAsync(createRows(0, WRITTEN_KEY_COUNT, "new")));
+    runUntil(() -> hasDelayedReaders(3));
+
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).getValue(0))
+          .isEqualTo(key < WRITTEN_KEY_COUNT ? "new" : "value");
+    }
+  }
+
   private boolean hasDelayedReaders(int count) {
     return cluster.getImage().keyspaces().get(1).reshard() == null
         && cluster.getImage().rosters().values().stream().allMatch(Roster::isDelayed)
