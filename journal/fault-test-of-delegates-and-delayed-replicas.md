@@ -15,9 +15,16 @@ It found no violation in 153,349 read rows and 51,108 written ones. Its workload
 | During an outage, three of five stores are killed; then `confirm-stopped` | While they are down | 24 s; five timed out in a second round |
 | The registry is cut off together with one or two stores | In three of four rounds | Until the cut ends |
 
+With six stores and every keyspace delayed, 15 rounds of pauses, kills, cuts, reshards and registry outages with a store's failure gave no violation in 115,291 read rows, and no failed read or write.
+
+`genlock verify --delayed` **failed** twice, without a wrong answer. The first run found [a bug of reshards](bug-slow-cluster-never-switches-reshard.md). After its fix, 26 reads of 612,223 calls failed while a killed store rejoined.
+In those seconds the registry also failed a store that had no fault, at a load average near 100. That suggests starvation, and does not prove it.
+
 Twelve cuts of the registry leader, each 2 s after a follower's cut had healed, failed no read. That script takes 7 minutes by design.
 
 ## In the simulator
+
+Of 600 seeds from 5000, none had a wrong answer, and two failed.
 
 | Seed | Finding |
 |---|---|
@@ -42,3 +49,5 @@ Each has an expected failure in `LeaseDelegateTest`.
 | `AlertEndToEndTest`, `ConsoleEndToEndTest` | Every alert still fires once. The console's old banner was deleted with its cause. |
 | `KeyState`, `RowPositionTest` and `StreamRowTest` for the row order | They follow the documented order. Three expected failures now pass, and the scenario no longer avoids the millisecond of an as-of time. |
 | `StreamRowTest`'s tied records of two partitions | The refusal moved from the write to the rollback, before which neither record is served. |
+| `CachePlacementTest` waits 60 s instead of 20 | It now waits for four reshards in turn instead of one. |
+| `DelayedReplicaTest` measures after a warm-up | Its bound of 750 ms does not cover a client's first writes, as the manual says. |
