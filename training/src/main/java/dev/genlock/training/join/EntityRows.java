@@ -184,8 +184,9 @@ final class EntityRows {
 
   Selection writeTable(DuckDatabase database) throws SQLException {
     List<ValueType> types = fields.stream().map(Field::type).toList();
-    List<String> expressions = TableWriter.listExpressions(TABLE, types);
-    try (TableWriter writer = new TableWriter(database, TABLE, types)) {
+    TableWriter.Schema schema = TableWriter.Schema.create(TABLE, types, types.size());
+    List<String> expressions = schema.listExpressions();
+    try (TableWriter writer = new TableWriter(database, schema)) {
       for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
         @Nullable Object[] values = rows.get(rowIndex).clone();
         for (RequestColumn column : requestColumns.values()) {

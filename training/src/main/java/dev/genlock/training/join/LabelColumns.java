@@ -51,8 +51,9 @@ final class LabelColumns {
     @Nullable Object[] texts = new Object[names.size()];
     FileRows rows = entities.getFiles().openRows(database, fields, request.fileOptions());
     List<ValueType> textTypes = Collections.nCopies(names.size(), ValueType.STRING);
-    List<String> expressions = TableWriter.listExpressions(TABLE, textTypes);
-    try (TableWriter writer = new TableWriter(database, TABLE, textTypes)) {
+    TableWriter.Schema schema = TableWriter.Schema.create(TABLE, textTypes, names.size());
+    List<String> expressions = schema.listExpressions();
+    try (TableWriter writer = new TableWriter(database, schema)) {
       rows.readInOrder(
           values -> {
             Arrays.fill(texts, null);

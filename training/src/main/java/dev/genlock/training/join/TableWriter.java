@@ -8,7 +8,6 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -17,50 +16,71 @@ import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Creates a DuckDB table, and appends rows in order. The values of each type share one list column,
- * because DuckDB keeps blocks for every column, and spills a wide table again with each append.
- */
+/** Creates a DuckDB table, and appends rows in order. */
 final class TableWriter implements AutoCloseable {
   /** The appender would otherwise buffer about 200,000 rows. */
   private static final int FLUSH_ROW_COUNT = 2048;
 
+  /** Up to this many values in a row, one block per column is far below DuckDB's memory limit. */
+  private static final int MAX_UNPACKED_VALUE_COUNT = 64;
+
+  /**
+   * The columns of a table.
+   *
+   * @param isPacked whether the values of each type share one list column. That is several times
+   *     slower, but DuckDB keeps blocks for every column, and spills a wide table again with each
+   *     append.
+   */
+  record Schema(String table, List<ValueType> types, boolean isPacked) {
+    /** {@code totalValueCount} is the width of this table and of those that are read beside it. */
+    static Schema create(String table, List<ValueType> types, int totalValueCount) {
+      return new Schema(table, types, totalValueCount > MAX_UNPACKED_VALUE_COUNT);
+    }
+
+    /** Returns the SQL expression of each value of a row. */
+    List<String> listExpressions() {
+      String[] expressions = new String[types.size()];
+      for (List<Integer> indexes : listValueIndexesByColumn()) {
+        for (int position = 0; position < indexes.size(); position++) {
+          expressions[indexes.get(position)] =
+              table + ".c" + indexes.getFirst() + (isPacked ? "[" + (position + 1) + "]" : "");
+        }
+      }
+      return List.of(expressions);
+    }
+
+    private List<List<Integer>> listValueIndexesByColumn() {
+      return List.copyOf(
+          IntStream.range(0, types.size())
+              .boxed()
+              .collect(
+                  Collectors.groupingBy(
+                      index -> isPacked ? types.get(index).ordinal() : index,
+                      TreeMap::new,
+                      Collectors.toList()))
+              .values());
+    }
+  }
+
   private final DuckDBConnection connection;
   private final DuckDBAppender appender;
-  private final Map<ValueType, List<Integer>> indexesByType;
+  private final boolean isPacked;
+  private final List<List<Integer>> valueIndexesByColumn;
   private long rowCount;
 
-  TableWriter(DuckDatabase database, String table, List<ValueType> types) throws SQLException {
-    indexesByType = groupIndexes(types);
+  TableWriter(DuckDatabase database, Schema schema) throws SQLException {
+    isPacked = schema.isPacked();
+    valueIndexesByColumn = schema.listValueIndexesByColumn();
     StringJoiner columns = new StringJoiner(", ");
-    for (ValueType type : indexesByType.keySet()) {
-      columns.add("c" + type.ordinal() + " " + getSqlType(type) + "[]");
+    for (List<Integer> indexes : valueIndexesByColumn) {
+      String type = getSqlType(schema.types().get(indexes.getFirst()));
+      columns.add("c" + indexes.getFirst() + " " + type + (isPacked ? "[]" : ""));
     }
     connection = database.openConnection();
     try (Statement statement = connection.createStatement()) {
-      statement.execute("CREATE TABLE %s (%s)".formatted(table, columns));
+      statement.execute("CREATE TABLE %s (%s)".formatted(schema.table(), columns));
     }
-    appender = connection.createAppender(DuckDBConnection.DEFAULT_SCHEMA, table);
-  }
-
-  /** Returns the SQL expression of each value of a row. */
-  static List<String> listExpressions(String table, List<ValueType> types) {
-    String[] expressions = new String[types.size()];
-    groupIndexes(types)
-        .forEach(
-            (type, indexes) -> {
-              for (int position = 0; position < indexes.size(); position++) {
-                expressions[indexes.get(position)] =
-                    "%s.c%s[%s]".formatted(table, type.ordinal(), position + 1);
-              }
-            });
-    return List.of(expressions);
-  }
-
-  private static Map<ValueType, List<Integer>> groupIndexes(List<ValueType> types) {
-    return IntStream.range(0, types.size())
-        .boxed()
-        .collect(Collectors.groupingBy(types::get, TreeMap::new, Collectors.toList()));
+    appender = connection.createAppender(DuckDBConnection.DEFAULT_SCHEMA, schema.table());
   }
 
   private static String getSqlType(ValueType type) {
@@ -81,8 +101,14 @@ final class TableWriter implements AutoCloseable {
   void appendRow(@Nullable Object[] values) {
     try {
       appender.beginRow();
-      for (List<Integer> indexes : indexesByType.values()) {
-        appender.append(indexes.stream().map(index -> convertValue(values[index])).toList());
+      if (isPacked) {
+        for (List<Integer> indexes : valueIndexesByColumn) {
+          appender.append(indexes.stream().map(index -> convertValue(values[index])).toList());
+        }
+      } else {
+        for (Object value : values) {
+          appendValue(value);
+        }
       }
       appender.endRow();
       if (++rowCount % FLUSH_ROW_COUNT == 0) {
@@ -90,6 +116,22 @@ final class TableWriter implements AutoCloseable {
       }
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
+    }
+  }
+
+  private void appendValue(@Nullable Object value) throws SQLException {
+    switch (value) {
+      case null -> appender.appendNull();
+      case Integer number -> appender.append(number.intValue());
+      case Long number -> appender.append(number.longValue());
+      case Double number -> appender.append(number.doubleValue());
+      case Float number -> appender.append(number.floatValue());
+      case Boolean flag -> appender.append(flag.booleanValue());
+      case String text -> appender.append(text);
+      case Instant time -> appender.appendEpochMicros(Timestamps.toMicros(time));
+      case byte[] bytes -> appender.append(bytes);
+      default ->
+          appender.append(((List<?>) value).stream().map(TableWriter::convertValue).toList());
     }
   }
 

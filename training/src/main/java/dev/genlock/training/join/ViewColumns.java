@@ -26,19 +26,17 @@ final class ViewColumns {
   private static final String STATUS_NAMES =
       Arrays.stream(STATUSES).map(status -> "'" + status + "'").collect(joining(", ", "[", "]"));
 
-  private final String table;
+  private final TableWriter.Schema schema;
   private final int generation;
   private final RowLayout layout;
   private final List<String> featureNames;
   private final int[] columns;
   private final long[][] statusCounts;
-  private final List<ValueType> types = new ArrayList<>();
   private final List<String> expressions;
 
   /** Selects the features of {@code manifest} that belong to {@code binding}. */
   ViewColumns(
       String table, Manifest manifest, ManifestBinding binding, int generation, RowLayout layout) {
-    this.table = table;
     this.generation = generation;
     this.layout = layout;
     featureNames =
@@ -52,10 +50,12 @@ final class ViewColumns {
     columns =
         featureNames.stream().mapToInt(binding.getTrainedDefinition()::findFeatureIndex).toArray();
     statusCounts = new long[columns.length][STATUSES.length];
+    List<ValueType> types = new ArrayList<>();
     for (int column : columns) {
       types.addAll(List.of(layout.getType(column), ValueType.INT32));
     }
-    expressions = TableWriter.listExpressions(table, types);
+    schema = TableWriter.Schema.create(table, types, 2 * manifest.features().size());
+    expressions = schema.listExpressions();
   }
 
   /**
@@ -70,8 +70,8 @@ final class ViewColumns {
       IntFunction<FeatureStatus> computeRow,
       Supplier<byte[]> getRow)
       throws SQLException {
-    @Nullable Object[] values = new Object[types.size()];
-    try (TableWriter writer = new TableWriter(database, table, types)) {
+    @Nullable Object[] values = new Object[schema.types().size()];
+    try (TableWriter writer = new TableWriter(database, schema)) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         FeatureStatus rowStatus = computeRow.apply(rowIndex);
         decodeRow(getRow.get(), rowStatus, values);
@@ -95,7 +95,7 @@ final class ViewColumns {
   }
 
   String getTable() {
-    return table;
+    return schema.table();
   }
 
   Selection.Column selectValue(ManifestFeature feature) {
