@@ -1,15 +1,11 @@
 package dev.genlock.training.join;
 
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.training.join.CorrectionHistory.Correction;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -26,18 +22,6 @@ import org.jspecify.annotations.Nullable;
  * JOIN cannot do this: rows are ordered by event time but become visible in another order.
  */
 final class AsOfIndex {
-  private record Key(byte[] bytes) {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Key key && Arrays.equals(bytes, key.bytes);
-    }
-
-    @Override
-    public int hashCode() {
-      return (int) KeyHash.compute(bytes, 0, bytes.length);
-    }
-  }
-
   /**
    * Ranks the rows of snapshots, each of which replaces all that became visible before it.
    *
@@ -58,13 +42,7 @@ final class AsOfIndex {
     }
   }
 
-  private static final Comparator<Row> ROW_ORDER =
-      Comparator.<Row>comparingLong(row -> row.layer().visibleFromMicros())
-          .thenComparingInt(row -> row.layer().precedence())
-          .thenComparing(Row::position, RowPosition::compareIgnoringContent)
-          .thenComparingLong(Row::fileIndex);
-
-  private final Map<Key, Integer> keyIds = new HashMap<>();
+  private final KeyDictionary keyIds;
   private final int[] firstSlotByKeyId;
   private final long[] slotTimes;
   private final int[] slotByLookup;
@@ -73,11 +51,10 @@ final class AsOfIndex {
 
   AsOfIndex(int lookupCount, IntFunction<byte[]> getKey, IntToLongFunction getTimeMicros) {
     int[] keyIdByLookup = new int[lookupCount];
-    Arrays.setAll(
-        keyIdByLookup,
-        lookup -> keyIds.computeIfAbsent(new Key(getKey.apply(lookup)), _ -> keyIds.size()));
+    keyIds = new KeyDictionary(lookupCount);
+    Arrays.setAll(keyIdByLookup, lookup -> keyIds.addKey(getKey.apply(lookup)));
     // A counting sort: each entry moves from the end of its key's range to the start.
-    firstSlotByKeyId = new int[keyIds.size() + 1];
+    firstSlotByKeyId = new int[keyIds.getKeys().size() + 1];
     for (int keyId : keyIdByLookup) {
       firstSlotByKeyId[keyId]++;
     }
@@ -86,7 +63,7 @@ final class AsOfIndex {
     for (int lookup = 0; lookup < lookupCount; lookup++) {
       slotTimes[--firstSlotByKeyId[keyIdByLookup[lookup]]] = getTimeMicros.applyAsLong(lookup);
     }
-    for (int keyId = 0; keyId < keyIds.size(); keyId++) {
+    for (int keyId = 0; keyId < keyIds.getKeys().size(); keyId++) {
       Arrays.sort(slotTimes, firstSlotByKeyId[keyId], firstSlotByKeyId[keyId + 1]);
     }
     slotByLookup = new int[lookupCount];
@@ -116,8 +93,8 @@ final class AsOfIndex {
       byte[] key, long visibleFromMicros, Layer layer, long position, byte[] row, int length) {
     AtomicReferenceArray<@Nullable Row> rows =
         layer.equals(Layer.NONE) ? writtenRows : snapshotRows;
-    Integer keyId = keyIds.get(new Key(key));
-    int slot = keyId == null ? -1 : findSlot(keyId, visibleFromMicros);
+    int keyId = keyIds.findId(key);
+    int slot = keyId == KeyDictionary.ABSENT ? -1 : findSlot(keyId, visibleFromMicros);
     while (slot >= 0) {
       Row current = rows.get(slot);
       if (!isGreater(new Row(row, length, layer, position), current)
@@ -130,7 +107,7 @@ final class AsOfIndex {
 
   /** Like {@link #offerRow}, for every key. */
   void offerRowToAllKeys(long visibleFromMicros, Layer layer, byte[] row, int length) {
-    keyIds.keySet().forEach(key -> offerRow(key.bytes(), visibleFromMicros, layer, 0, row, length));
+    keyIds.getKeys().forEach(key -> offerRow(key, visibleFromMicros, layer, 0, row, length));
   }
 
   /**
@@ -146,10 +123,10 @@ final class AsOfIndex {
                 Collectors.groupingBy(
                     correction ->
                         findSlot(
-                            Objects.requireNonNull(keyIds.get(new Key(correction.row().key()))),
+                            keyIds.findId(correction.row().key()),
                             correction.row().getVisibleFromMicros())));
 
-    for (int keyId = 0; keyId < keyIds.size(); keyId++) {
+    for (int keyId = 0; keyId < keyIds.getKeys().size(); keyId++) {
       for (int slot = firstSlotByKeyId[keyId]; slot < firstSlotByKeyId[keyId + 1]; slot++) {
         if (slot > firstSlotByKeyId[keyId]) {
           keepGreater(writtenRows, slot, writtenRows.get(slot - 1));
@@ -187,7 +164,15 @@ final class AsOfIndex {
   }
 
   private static boolean isGreater(Row row, @Nullable Row other) {
-    return other == null || ROW_ORDER.compare(row, other) > 0;
+    return other == null || compareRows(row, other) > 0;
+  }
+
+  private static int compareRows(Row row, Row other) {
+    int order = Long.compare(row.layer().visibleFromMicros(), other.layer().visibleFromMicros());
+    order =
+        order != 0 ? order : Integer.compare(row.layer().precedence(), other.layer().precedence());
+    order = order != 0 ? order : row.position().compareIgnoringContent(other.position());
+    return order != 0 ? order : Long.compare(row.fileIndex(), other.fileIndex());
   }
 
   byte @Nullable [] findRow(int lookup) {
