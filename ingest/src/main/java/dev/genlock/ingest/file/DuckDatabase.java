@@ -12,16 +12,26 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBReadableVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns a private DuckDB instance that streams results, downloads no extension, and spills to a
  * temporary directory above its memory limit. Thread-safe.
  */
 public final class DuckDatabase implements AutoCloseable {
+  /** The SQL types that {@link #runChunkedQuery} reads. The driver's vectors lack lists and blobs. */
+  static final Set<String> CHUNK_TYPES =
+      Set.of("BOOLEAN", "INTEGER", "BIGINT", "FLOAT", "DOUBLE", "VARCHAR");
+
   private static final String MEMORY_LIMIT = "2GiB";
   private static final int MAX_THREAD_COUNT = 8;
 
@@ -89,6 +99,47 @@ public final class DuckDatabase implements AutoCloseable {
       countRows(sql);
       throw e;
     }
+    checkRowCount(sql, rowCount, expectedRowCount);
+  }
+
+  /**
+   * Like {@link #runQuery(String, long, ResultVisitor)}, but reads DuckDB's vectors directly, which
+   * is faster. The type of each column must be among {@link #CHUNK_TYPES}.
+   */
+  void runChunkedQuery(String sql, long expectedRowCount, RowVisitor visitor) throws SQLException {
+    long rowCount = 0;
+    try (DuckDBConnection connection = openConnection();
+        DuckDBPreparedStatement statement = connection.prepare(sql);
+        DuckDBChunkedResult result = statement.query()) {
+      while (result.nextChunk()) {
+        DuckDBDataChunkReader chunk = result.chunk();
+        for (long row = 0; row < chunk.rowCount(); row++, rowCount++) {
+          long rowIndex = row;
+          visitor.visitRow(column -> readValue(chunk.vector(column), rowIndex));
+        }
+      }
+    } catch (SQLException e) {
+      countRows(sql);
+      throw e;
+    }
+    checkRowCount(sql, rowCount, expectedRowCount);
+  }
+
+  private static @Nullable Object readValue(DuckDBReadableVector vector, long row) {
+    if (vector.isNull(row)) {
+      return null;
+    }
+    return switch (vector.getType()) {
+      case BOOLEAN -> vector.getBoolean(row);
+      case INTEGER -> vector.getInt(row);
+      case BIGINT -> vector.getLong(row);
+      case FLOAT -> vector.getFloat(row);
+      case DOUBLE -> vector.getDouble(row);
+      default -> vector.getString(row);
+    };
+  }
+
+  private void checkRowCount(String sql, long rowCount, long expectedRowCount) throws SQLException {
     if (rowCount != expectedRowCount && rowCount != countRows(sql)) {
       throw new SQLException("reading stopped after " + rowCount + " rows, or the data changed");
     }
@@ -150,6 +201,18 @@ public final class DuckDatabase implements AutoCloseable {
     } catch (SQLException e) {
       throw createInternalError(e);
     }
+  }
+
+  /** Returns a row's value by the index of its column, from 0, as {@link ResultSet#getObject}. */
+  @FunctionalInterface
+  interface Row {
+    @Nullable Object getValue(int column) throws SQLException;
+  }
+
+  /** Receives a row that is valid only during the call. */
+  @FunctionalInterface
+  interface RowVisitor {
+    void visitRow(Row row) throws SQLException;
   }
 
   /** Receives a result set that is positioned at a row. */

@@ -9,7 +9,6 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.Blob;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -33,6 +32,7 @@ final class ParquetFile {
   private final FieldConverter converter;
   private final List<Long> groupSizes;
   private final String table;
+  private final boolean hasOnlyChunkTypes;
   private final List<String> columnNames;
   private final @Nullable Object[] absentValues;
   private final StringJoiner selectList = new StringJoiner(", ");
@@ -65,8 +65,11 @@ final class ParquetFile {
           sqlNames.add(DuckDatabase.quoteIdentifier(row.getString(1)));
           sqlTypes.add(row.getString(2));
         });
+    hasOnlyChunkTypes =
+        Arrays.stream(columnsByField)
+            .allMatch(index -> index < 0 || isSelectedAsChunkType(sqlTypes.get(index)));
     for (int index : columnsByField) {
-      selectList.add(index < 0 ? "NULL" : selectColumn(sqlNames.get(index), sqlTypes.get(index)));
+      selectList.add(index < 0 ? "NULL::INTEGER" : selectColumn(sqlNames.get(index), sqlTypes.get(index)));
       scalarDecoders.add(
           index < 0 ? value -> value : createDecoder(columns.get(index), sqlTypes.get(index)));
     }
@@ -107,6 +110,10 @@ final class ParquetFile {
     return type.endsWith("]") && !scalar.equals("%s")
         ? "list_transform(%s, lambda x: %s)".formatted(column, scalar.formatted("x"))
         : scalar.formatted(column);
+  }
+
+  private static boolean isSelectedAsChunkType(String type) {
+    return DuckDatabase.CHUNK_TYPES.contains(type) || (isTemporal(type) && !type.endsWith("]"));
   }
 
   private static boolean isTemporal(String type) {
@@ -152,6 +159,19 @@ final class ParquetFile {
     }
   }
 
+  private void scanRows(String sql, long expectedRowCount, DuckDatabase.RowVisitor visitor) {
+    try {
+      if (hasOnlyChunkTypes) {
+        database.runChunkedQuery(sql, expectedRowCount, visitor);
+      } else {
+        database.runQuery(
+            sql, expectedRowCount, row -> visitor.visitRow(column -> row.getObject(column + 1)));
+      }
+    } catch (SQLException e) {
+      throw DuckDatabase.createFileError(path, e);
+    }
+  }
+
   private final class RowRange implements FilePart {
     private final long firstRow;
     private final long endRow;
@@ -179,7 +199,7 @@ final class ParquetFile {
           " WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, firstRow, endRow);
       @Nullable Object[] values = new Object[fields.size()];
       long[] rowNumber = {firstRow};
-      runQuery(
+      scanRows(
           "SELECT " + selectList + " FROM " + table + (filtered ? filter : ""),
           getDeclaredRowCount(),
           row -> {
@@ -199,9 +219,9 @@ final class ParquetFile {
       return columnNames;
     }
 
-    private void readValues(ResultSet row, @Nullable Object[] values) throws SQLException {
+    private void readValues(DuckDatabase.Row row, @Nullable Object[] values) throws SQLException {
       for (int field = 0; field < values.length; field++) {
-        Object value = unwrapValue(row.getObject(field + 1), scalarDecoders.get(field));
+        Object value = unwrapValue(row.getValue(field), scalarDecoders.get(field));
         values[field] =
             value == null ? absentValues[field] : converter.convertValue(fields.get(field), value);
       }
