@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * temporary directory above its memory limit. Thread-safe.
  */
 public final class DuckDatabase implements AutoCloseable {
-  /** The SQL types that {@link #runChunkedQuery} reads. The driver's vectors lack lists and blobs. */
+  /**
+   * The SQL types that {@link #runChunkedQuery} reads. The driver's vectors lack lists and blobs.
+   */
   static final Set<String> CHUNK_TYPES =
       Set.of("BOOLEAN", "INTEGER", "BIGINT", "FLOAT", "DOUBLE", "VARCHAR");
 

@@ -69,7 +69,8 @@ final class ParquetFile {
         Arrays.stream(columnsByField)
             .allMatch(index -> index < 0 || isSelectedAsChunkType(sqlTypes.get(index)));
     for (int index : columnsByField) {
-      selectList.add(index < 0 ? "NULL::INTEGER" : selectColumn(sqlNames.get(index), sqlTypes.get(index)));
+      selectList.add(
+          index < 0 ? "NULL::INTEGER" : selectColumn(sqlNames.get(index), sqlTypes.get(index)));
       scalarDecoders.add(
           index < 0 ? value -> value : createDecoder(columns.get(index), sqlTypes.get(index)));
     }

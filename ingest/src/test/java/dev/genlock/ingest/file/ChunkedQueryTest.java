@@ -24,7 +24,8 @@ class ChunkedQueryTest {
   @Test
   void valuesEqualThoseOfAResultSet() throws SQLException {
     int rowCount = 5000;
-    String sql = "SELECT %s FROM range(%d) t(i)".formatted(String.join(", ", EXPRESSIONS), rowCount);
+    String sql =
+        "SELECT %s FROM range(%d) t(i)".formatted(String.join(", ", EXPRESSIONS), rowCount);
     List<@Nullable Object> expected = new ArrayList<>();
     List<@Nullable Object> actual = new ArrayList<>();
     try (DuckDatabase database = new DuckDatabase()) {
@@ -49,7 +50,8 @@ class ChunkedQueryTest {
 
   @Test
   void errorWhileStreamingIsReported() {
-    String sql = "SELECT CASE WHEN i < 900000 THEN i ELSE error('late') END FROM range(1000000) t(i)";
+    String sql =
+        "SELECT CASE WHEN i < 900000 THEN i ELSE error('late') END FROM range(1000000) t(i)";
     try (DuckDatabase database = new DuckDatabase()) {
       assertThatThrownBy(() -> database.runChunkedQuery(sql, 1_000_000, _ -> {}))
           .isInstanceOf(SQLException.class)
