@@ -122,9 +122,9 @@ class AlertEndToEndTest {
     processes.killNode("store-3");
     expectAlerts("GenlockNodeDown", "GenlockShardsUnderReplicated");
 
-    // The last node then leads every shard, but can commit nothing.
+    // The last node can commit nothing, and the gate gets no report of the sources.
     processes.killNode("store-2");
-    expectAlerts("GenlockShardsUnavailable");
+    expectAlerts("GenlockShardsUnavailable", "GenlockRollbackUnavailable");
 
     try (Stream<Path> files =
         Files.list(processes.getNode("store-3").getDataDirectory().resolve("data"))) {
