@@ -58,6 +58,18 @@ MUTATIONS = [
         "EventLoadTest",
     ),
     Mutation(
+        "retraction-null-key-in-push",
+        [("SourceRowEncoder", "groupingKeys.checkRetraction(values::get);", "")],
+        "simulator",
+        "EventWriteTest",
+    ),
+    Mutation(
+        "retraction-ordered-by-timestamp",
+        [("RecordPositioner", "source.countGroupings() > 1", "false")],
+        "ingest",
+        "RecordDecoderTest",
+    ),
+    Mutation(
         "comparison-late-event",
         [("StoredRow", "EventKey.isEventKey(key, 0, key.length)", "false")],
         "store",

@@ -210,7 +210,8 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
         .withMessageContaining("--skip-offset 0:1");
 
     overrides =
-        new StopOverrides(Set.of(StopOverrides.RecordId.parse("0:1")), false, false, false, false);
+        new StopOverrides(
+            Set.of(StopOverrides.RecordId.parse("0:1")), false, false, false, false, false);
     startIngester(null);
 
     waitUntilCaughtUp(2);

@@ -44,6 +44,7 @@ abstract class EventClusterFixture extends SourceClusterFixture {
     Map<String, Object> toRow() {
       Map<String, Object> row = toRetraction();
       row.remove("_delete");
+      row.put("shop_id", shop);
       row.put("amount", amount);
       return row;
     }
@@ -51,7 +52,7 @@ abstract class EventClusterFixture extends SourceClusterFixture {
     Map<String, Object> toRetraction() {
       Map<String, Object> row = new HashMap<>();
       row.put("id", customer);
-      row.put("shop_id", shop);
+      row.put("shop_id", shop == null ? "none" : shop);
       row.put("time", Timestamps.toInstant(timeMicros));
       row.put("sale_id", id);
       row.put("_delete", true);

@@ -100,6 +100,20 @@ class EventWriteTest extends EventClusterFixture {
   }
 
   @Test
+  void retractionNeedsANonNullKeyEvenIfItsEventHasNone() {
+    Sale sale = new Sale(1, null, nowMicros, 7, 5.0);
+    writeRows(List.of(sale.toRow()));
+    Map<String, Object> retraction = sale.toRow();
+    retraction.put("_delete", true);
+
+    assertThatThrownBy(() -> sales.validate(List.of(retraction)))
+        .hasMessageContaining("field shop_id: it is null in a retraction");
+
+    writeRows(List.of(sale.toRetraction()));
+    assertThat(readValues(byCustomer, Map.of("id", 1))).containsExactly(0L);
+  }
+
+  @Test
   void storeRefusesAKeyThatDisagreesWithItsRow() {
     byte[] entityKey = KeyCodec.encodeInt64(1);
 

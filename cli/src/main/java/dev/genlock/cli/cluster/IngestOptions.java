@@ -140,6 +140,12 @@ final class IngestOptions {
   private boolean acceptsRowsOlderThanDelete;
 
   @Option(
+      names = "--accept-retractions-by-timestamp",
+      description =
+          "Ingest: state that an event's record timestamps increase strictly from one partition to another.")
+  private boolean acceptsRetractionsByTimestamp;
+
+  @Option(
       names = "--replay-old-offsets",
       description =
           "Ingest: let a new writer read records that a release before 0.4.0 saved. They supersede pushes of their millisecond.")
@@ -189,7 +195,8 @@ final class IngestOptions {
             ignoresCreatedTime,
             acceptsRowsOlderThanDelete,
             replaysOldOffsets,
-            acceptsEmptyValues));
+            acceptsEmptyValues,
+            acceptsRetractionsByTimestamp));
   }
 
   private static @Nullable Instant parseTime(String option, @Nullable String text) {

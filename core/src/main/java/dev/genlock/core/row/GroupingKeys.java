@@ -7,7 +7,6 @@ import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.GenlockException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +16,6 @@ public final class GroupingKeys {
   private final int firstKeyColumn;
   private final List<KeyCodec> codecs;
   private final List<String> keyFields;
-
-  /** The declared columns that a retraction does not need. */
-  private final List<String> valueFields;
 
   /** {@code source} is any source, or the first grouping of an event source. */
   public GroupingKeys(SourceDefinition source) {
@@ -32,24 +28,24 @@ public final class GroupingKeys {
             .toList();
     List<String> names = source.columns().stream().map(ColumnDefinition::name).toList();
     keyFields = names.subList(firstKeyColumn, names.size());
-    valueFields =
-        names.subList(0, firstKeyColumn).stream()
-            .filter(
-                name -> source.isEventSource() && !name.equals(source.requireEvents().idField()))
-            .toList();
   }
 
   /**
-   * Refuses a file's retraction that has a null key and no value. That key may just have been left
-   * out like the values, and the event would then stay in its grouping.
+   * Refuses a retraction with a null key. A null may stand for an omitted field, and the event
+   * would then stay in that grouping.
    */
   public void checkRetraction(Function<String, @Nullable Object> getField) {
+    checkRetraction(keyFields, getField);
+  }
+
+  /** Like {@link #checkRetraction(Function)}, for a reader of only {@code keyFields}. */
+  public static void checkRetraction(
+      List<String> keyFields, Function<String, @Nullable Object> getField) {
     for (String field : keyFields) {
-      if (getField.apply(field) == null
-          && valueFields.stream().map(getField).allMatch(Objects::isNull)) {
+      if (getField.apply(field) == null) {
         throw GenlockException.invalidArgument(
             ("field %1$s: it is null in a retraction, so the event would stay in that grouping; give the event's %1$s,"
-                    + " or, if the event has none, repeat its values or give any %1$s")
+                    + " or, if the event has none, a %1$s that no event has")
                 .formatted(field));
       }
     }

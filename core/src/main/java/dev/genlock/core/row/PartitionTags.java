@@ -51,8 +51,8 @@ public final class PartitionTags {
     String movedEventRemedy =
         declaredName.equals(sourceName)
             ? ""
-            : " An event is then missing from %s if its retraction under another key has the same record timestamp, so if every record has a _created_time, add \"tie_order: created_time\" instead."
-                .formatted(sourceName);
+            : " The retractions of %s then need --accept-retractions-by-timestamp, so if every record has a _created_time, add \"tie_order: created_time\" instead."
+                .formatted(declaredName);
     return GenlockException.invalidArgument(
         ("%s, so offsets cannot order records of equal event time. Add the line"
                 + " \"tie_order: timestamp\" to source %s and apply it.%s")

@@ -37,10 +37,17 @@ public final class SourceRowEncoder {
   /** The first column that is the key field of another grouping, or else the number of columns. */
   private final int firstKeyColumn;
 
+  /** Null unless the source is the first of several groupings. */
+  private final @Nullable GroupingKeys groupingKeys;
+
   public SourceRowEncoder(SourceDefinition source) {
     idColumn =
         source.isEventSource() ? source.findColumnIndex(source.requireEvents().idField()) : -1;
     firstKeyColumn = source.listDeclaredColumns().size();
+    groupingKeys =
+        source.countGroupings() > 1 && source.getGroupingIndex() == 0
+            ? new GroupingKeys(source)
+            : null;
     this.source = source;
     keyCodec = KeyCodec.of(source.entities());
     writer = new RowWriter(RowLayout.of(source));
@@ -81,6 +88,15 @@ public final class SourceRowEncoder {
                 .formatted(formatValue(name), source.name(), formatValue(knownFields)));
       }
     }
+    int length = writeRow(values, defaultCreatedTimeMicros);
+    if (groupingKeys != null && RowHeader.isTombstone(getOutput(), 0)) {
+      groupingKeys.checkRetraction(values::get);
+    }
+    return length;
+  }
+
+  private int writeRow(
+      Map<String, ? extends @Nullable Object> values, long defaultCreatedTimeMicros) {
     String field = source.timestampField();
     try {
       long eventTimeMicros = ValueCoercion.toTimestampMicros(getRequired(values, field));
@@ -92,7 +108,7 @@ public final class SourceRowEncoder {
               : ValueCoercion.toTimestampMicros(createdTime);
       field = DELETE_FIELD;
       boolean isDelete = isDeleteFlagSet(values.get(field));
-      if (isDelete && (source.countGroupings() == 1 || source.getGroupingIndex() > 0)) {
+      if (isDelete && groupingKeys == null) {
         return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
       }
       writer.begin(eventTimeMicros, createdTimeMicros);

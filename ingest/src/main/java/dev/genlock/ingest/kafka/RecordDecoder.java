@@ -166,6 +166,16 @@ final class RecordDecoder {
 
   /** The record key of an event identifies nothing, so it is not read. */
   private DecodedRow decodeEvent(Map<String, @Nullable Object> fields) {
+    if (isDelete(fields)) {
+      try {
+        groupingKeys.checkRetraction(fields::get);
+      } catch (GenlockException error) {
+        // After a rejection the event would stay in all groupings.
+        throw new AmbiguousRecordException(
+            error.getMessage()
+                + ". Send the retraction again with that key, and skip this record.");
+      }
+    }
     // The key holds the event time, which this converts.
     byte[] bytes = encodeRow(fields);
     byte[] key = encodeKey(fields);

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
@@ -17,8 +18,11 @@ final class RecordPositioner {
   private final IngestSettings settings;
   private final TieOrder tieOrder;
   private final boolean needsFixedPartitions;
+  private final boolean hasSeveralGroupings;
 
-  RecordPositioner(IngestSettings settings, TieOrder tieOrder, int partitionCount) {
+  RecordPositioner(
+      IngestSettings settings, SourceDefinition source, TieOrder tieOrder, int partitionCount) {
+    hasSeveralGroupings = source.countGroupings() > 1;
     this.settings = settings;
     this.tieOrder = tieOrder;
     needsFixedPartitions = tieOrder == TieOrder.OFFSET && partitionCount > 1;
@@ -72,8 +76,22 @@ final class RecordPositioner {
               .formatted(settings.source().name()));
     }
     // Producers spread records without a key over the partitions, whose offsets are unrelated.
-    return tieOrder == TieOrder.OFFSET && partitionTag != PartitionTags.KEYLESS
-        ? 0
-        : TimeUnit.MILLISECONDS.toMicros(Math.max(0, record.timestamp()));
+    if (tieOrder == TieOrder.OFFSET && partitionTag != PartitionTags.KEYLESS) {
+      return 0;
+    }
+    // A later grouping identifies an event without its first key, so a retraction under one first
+    // key and the event under another are versions of one row, from unrelated partitions.
+    if (hasSeveralGroupings
+        && row.isDelete()
+        && !settings.overrides().acceptsRetractionsByTimestamp()) {
+      throw new AmbiguousRecordException(
+          ("the record is a retraction that its record timestamp orders, so it could also remove the"
+                  + " event that replaces it from the other groupings of source %s. Pass"
+                  + " --accept-retractions-by-timestamp if an event's record timestamps increase"
+                  + " strictly from one partition to another. If two were equal, also send the event's"
+                  + " last record again with a later timestamp.")
+              .formatted(settings.source().name()));
+    }
+    return TimeUnit.MILLISECONDS.toMicros(Math.max(0, record.timestamp()));
   }
 }

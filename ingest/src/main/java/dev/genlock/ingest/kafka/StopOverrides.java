@@ -15,14 +15,18 @@ import java.util.regex.Pattern;
  * @param replaysOldOffsets whether a new writer may read offsets that a release before 0.4.0 saved
  * @param acceptsEmptyValues whether a change event's null array or zero key is the table's value,
  *     and not Debezium's substitute for one that the database did not log
+ * @param acceptsRetractionsByTimestamp whether the record timestamps of one event increase strictly
+ *     from one partition to another, so that they order a retraction in all groupings
  */
 public record StopOverrides(
     Set<RecordId> skippedRecords,
     boolean ignoresCreatedTime,
     boolean acceptsRowsOlderThanDelete,
     boolean replaysOldOffsets,
-    boolean acceptsEmptyValues) {
-  public static final StopOverrides NONE = new StopOverrides(Set.of(), false, false, false, false);
+    boolean acceptsEmptyValues,
+    boolean acceptsRetractionsByTimestamp) {
+  public static final StopOverrides NONE =
+      new StopOverrides(Set.of(), false, false, false, false, false);
 
   /** One record of the topic. */
   public record RecordId(int partition, long offset) {

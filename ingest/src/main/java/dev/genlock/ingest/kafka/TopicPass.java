@@ -58,7 +58,8 @@ final class TopicPass {
     createCursors(state);
     context.decoder().restoreState(state.decoderState());
     RecordPositioner positioner =
-        new RecordPositioner(context.settings(), tieOrder, cursors.size());
+        new RecordPositioner(
+            context.settings(), context.source().definition(), tieOrder, cursors.size());
     pipeline =
         new BlockPipeline(context.settings(), context.source(), context.sink(), context.metrics());
     processor = new RecordProcessor(context, positioner, pipeline, interval);

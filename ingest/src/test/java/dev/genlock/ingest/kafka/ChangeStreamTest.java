@@ -317,7 +317,7 @@ class ChangeStreamTest {
             MissingRevisionPolicy.STOP,
             null,
             envelope,
-            new StopOverrides(Set.of(), false, false, false, acceptsEmptyValues));
+            new StopOverrides(Set.of(), false, false, false, acceptsEmptyValues, false));
     return new RecordDecoder(
         new SourceGeneration(5, 1, "", createSource(), 1, List.of(), Map.of()), settings, null);
   }

@@ -107,7 +107,7 @@ class IngestModelTest {
       }
       generation.setTieOrder(tieOrder);
       // Rows of a compacted topic are never late, so no stop is expected there.
-      overrides = new StopOverrides(Set.of(), false, !isCompacted, false, false);
+      overrides = new StopOverrides(Set.of(), false, !isCompacted, false, false, false);
     }
 
     void runSteps() {

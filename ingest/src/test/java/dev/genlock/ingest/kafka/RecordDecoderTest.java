@@ -26,9 +26,11 @@ import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -36,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final SourceDefinition EVENTS =
@@ -52,6 +53,7 @@ class RecordDecoderTest {
           .sources()
           .getFirst();
 
+  private StopOverrides overrides = StopOverrides.NONE;
   private @Nullable String revision;
   private @Nullable KeyFormat keyFormat;
   private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
@@ -178,25 +180,74 @@ class RecordDecoderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "moved-event-ties-with-retraction", withExceptions = AssertionError.class)
-  void eventThatMovesToAnotherPartitionStaysInItsOtherGroupings() {
-    RowPosition retraction = computeZonePosition("a", true, 0, 9);
-    RowPosition moved = computeZonePosition("b", false, 1, 0);
+  void retractionWithANullKeyStopsTheNode() {
+    Map<String, Object> fields =
+        new HashMap<>(Map.of("id", "a", "n", 7, "time", "2027-01-01", "_delete", true));
+    fields.put("zone", null);
+    RecordDecoder decoder = createDecoder(EVENTS, null, null);
 
-    assertThat(moved).isGreaterThan(retraction);
+    assertThatThrownBy(() -> decoder.decodeRecord(createRecord("a", fields)))
+        .isInstanceOf(AmbiguousRecordException.class)
+        .hasMessageContaining("field zone: it is null in a retraction");
+    fields.put("_delete", false);
+    assertThat(decoder.decodeRecord(createRecord("a", fields)).isDelete()).isFalse();
   }
 
-  /** Returns the position of a record's copy in the grouping by zone. All timestamps are equal. */
-  private RowPosition computeZonePosition(String id, boolean isDelete, int partition, long offset) {
+  @Test
+  void retractionThatATimestampOrdersStopsTheNode() {
+    assertRetractionStops(TieOrder.TIMESTAMP, "a");
+    assertRetractionStops(TieOrder.OFFSET, null);
+
+    assertThat(computeZonePosition(TieOrder.OFFSET, "a", true, 0, 9, 5).isTombstone()).isTrue();
+    assertThat(computeZonePosition(TieOrder.TIMESTAMP, "a", false, 0, 9, 5).isTombstone())
+        .isFalse();
+  }
+
+  @Test
+  void movedEventWithALaterTimestampSupersedesAnAcceptedRetraction() {
+    overrides = new StopOverrides(Set.of(), false, false, false, false, true);
+
+    assertThat(computeZonePosition(TieOrder.TIMESTAMP, "b", false, 1, 0, 6))
+        .isGreaterThan(computeZonePosition(TieOrder.TIMESTAMP, "a", true, 0, 9, 5));
+  }
+
+  private void assertRetractionStops(TieOrder tieOrder, @Nullable String recordKey) {
+    assertThatThrownBy(() -> computeZonePosition(tieOrder, recordKey, true, 0, 9, 5))
+        .isInstanceOf(AmbiguousRecordException.class)
+        .hasMessageContaining("--accept-retractions-by-timestamp");
+  }
+
+  /**
+   * Returns the position of a record's copy in the grouping by zone. {@code key} is its first key.
+   */
+  private RowPosition computeZonePosition(
+      TieOrder tieOrder,
+      @Nullable String key,
+      boolean isDelete,
+      int partition,
+      long offset,
+      long timestampMillis) {
+    String id = key == null ? "a" : key;
     byte[] value =
         JsonCodec.getMapper()
             .writeValueAsBytes(
                 Map.of("id", id, "zone", "z", "n", 7, "time", "2027-01-01", "_delete", isDelete));
     ConsumerRecord<byte[], byte[]> record =
-        new ConsumerRecord<>("stats", partition, offset, id.getBytes(UTF_8), value);
+        new ConsumerRecord<>(
+            "stats",
+            partition,
+            offset,
+            timestampMillis,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            key == null ? null : key.getBytes(UTF_8),
+            value,
+            new RecordHeaders(),
+            Optional.empty());
     DecodedRow row = createDecoder(EVENTS, null, null).decodeRecord(record);
     byte[] bytes =
-        new RecordPositioner(createSettings(null, null), TieOrder.TIMESTAMP, 2)
+        new RecordPositioner(createSettings(null, null), EVENTS, tieOrder, 2)
             .positionRow(record, row);
     RowBlockWriter block = new RowBlockWriter();
     block.append(5, row.key(), 0, row.key().length, bytes, 0, bytes.length);
@@ -247,7 +298,7 @@ class RecordDecoderTest {
         missingRevisionPolicy,
         null,
         envelope,
-        StopOverrides.NONE);
+        overrides);
   }
 
   private static ConsumerRecord<byte[], byte[]> createRow(String recordKey, String id) {

@@ -307,7 +307,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 1", TIMESTAMP_LINE, "--ignore-created-time");
     generation.setTieOrder(TieOrder.TIMESTAMP);
-    overrides = new StopOverrides(Set.of(), true, false, false, false);
+    overrides = new StopOverrides(Set.of(), true, false, false, false, false);
     topic.append(0, MILLIS, "b", addCreatedTime(formatRow("b", MICROS, 2), MICROS));
     runNode();
 
@@ -325,7 +325,7 @@ class RecordOrderTest extends IngestFixture {
     assertStops("future", "--skip-offset 0:2");
     assertThat(metrics.rejectedRecords().count()).isEqualTo(1);
     long stopMicros = nowMicros;
-    overrides = new StopOverrides(Set.of(RecordId.parse("0:2")), false, false, false, false);
+    overrides = new StopOverrides(Set.of(RecordId.parse("0:2")), false, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
@@ -346,7 +346,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 2", "offset 1", "--envelope debezium", "--accept-rows-older-than-delete");
     assertThat(getCheckpoint().positions().values()).allMatch(position -> position <= 2);
-    overrides = new StopOverrides(Set.of(), false, true, false, false);
+    overrides = new StopOverrides(Set.of(), false, true, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isNull();
@@ -443,7 +443,7 @@ class RecordOrderTest extends IngestFixture {
     assertThat(generation.readValue("a")).isEqualTo(-1);
 
     startTime = null;
-    overrides = new StopOverrides(Set.of(), false, false, true, false);
+    overrides = new StopOverrides(Set.of(), false, false, true, false, false);
     runNode("replay");
     assertThat(generation.readValue("a")).isNull();
   }

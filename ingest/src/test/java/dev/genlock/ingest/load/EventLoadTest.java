@@ -73,9 +73,10 @@ class EventLoadTest extends LoadFixture {
     SourceDefinition withAmount =
         parseSource("{name: order_id, type: int64}, {name: amount, type: float64}");
     MemoryLoadTarget other = new MemoryLoadTarget(withAmount);
-    String text = "id,zone,order_id,time,amount,_delete\n1,,1,2020-01-01,%s,true\n";
-    assertRefused(other, writeText("b.csv", text.formatted("")), "field zone");
-    loadFiles(other, writeText("c.csv", text.formatted("5")));
+    String text = "id,zone,order_id,time,amount,_delete\n1,%s,1,2020-01-01,%s,true\n";
+    assertRefused(other, writeText("b.csv", text.formatted("", "")), "field zone");
+    assertRefused(other, writeText("c.csv", text.formatted("", "5")), "field zone");
+    loadFiles(other, writeText("d.csv", text.formatted("none", "")));
     assertThat(other.getKeyCount()).isEqualTo(1);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.GroupingKeys;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
@@ -189,6 +190,10 @@ final class EventIndex {
           values, index -> fileIndexes[index] < 0 ? null : fileValues[fileIndexes[index]]);
       @Nullable Object[] keyParts = Arrays.copyOf(values, fields.getKeyCount());
       if (grouping.getGroupingIndex() > 0 && Arrays.asList(keyParts).contains(null)) {
+        if (fileFields.isDelete(fileValues)) {
+          List<String> keyFields = keyCodec.getFields();
+          GroupingKeys.checkRetraction(keyFields, name -> keyParts[keyFields.indexOf(name)]);
+        }
         return;
       }
       Key key = keys.get(ByteBuffer.wrap(keyCodec.encodeParts(keyParts)));

@@ -132,6 +132,14 @@ class AggregateJoinTest {
   }
 
   @Test
+  void refusesARetractionWithANullKeyOfAJoinedGrouping() {
+    String history = ORDERS + "9,,5,2020-01-01 10:20:00,,,2020-01-01 10:30:00,true\n";
+
+    assertThatThrownBy(() -> buildRows(history, createLabels("10:45:00"), null, "z@1:customers"))
+        .hasMessageContaining("field zone_id: it is null in a retraction");
+  }
+
+  @Test
   void refusesAnEventWithoutAnId() {
     assertThatThrownBy(
             () ->
