@@ -35,8 +35,35 @@ Reads over gRPC take the same path; [python-reads.md](python-reads.md) has their
 ## What remains
 
 After change 1, encoding is 29% of the Java samples, a third of that in doubles; parsing is 10%, and Armeria's and the client's event loops 41%. A bare request and reply on
-loopback costs about 12 µs, so the gateway is still several times above its floor. Not tried: a client on each HTTP event loop, which would remove the last two thread switches
-but multiply the connections to store nodes; a bare Netty handler in place of Armeria; another collector. Callers that need more should batch, or use the Java client.
+loopback costs about 12 µs, so the gateway is still several times above its floor. Callers that need more should batch, or use the Java client.
+
+## A client on each loop, and reads without Armeria
+
+With eight Python callers, a packed read cost the gateway 170 to 180 µs on a busy machine. 74% of the samples were on Armeria's loops and 20% on the client's, and 30% of all were wake-ups in the kernel.
+
+| Change, each with those above it | µs per read, beside the old code's | Method |
+|---|---|---|
+| Each HTTP loop has its own client, which shares the main client's required epoch | 148 to 160; 170 to 183 | `gateway_cpu.py`, one pair on a busy machine |
+| `RepeatedReadHandler` answers a read whose URL and headers Armeria has accepted on that connection | 109 to 146; 167 to 174 | The same |
+| Packed reads of up to 40,000 values stay on the loop, and `ColumnCopier` finds a view's rows once | For 100 vectors, 450; 740. For 1,000, **4,000 to 4,400; 3,300 to 3,600** | The same |
+
+A separate Netty server for reads would have needed its own port, routing, origin check and TLS. Reusing the accepted request keeps those in one place; only the token is checked again.
+The loops' clients do not count as processes, so the main client opens each route too. An independent review found that a request which arrived with the end of a TLS 1.3 handshake missed the handler, so that pipelined replies could be reordered. That is fixed.
+
+441b45b9 and 00d4a60b then ran alternately on 32 otherwise idle cores. The host was contended in the last pair.
+
+| Figure | Before | After | Target |
+|---|---|---|---|
+| Gateway µs per single read, on one saturated core | 117, 148, 109 | 86, 66, 79 | 25 |
+| The same on eight cores, with 16 callers | 174, 180, 166 | 120, 112, 166 | |
+| Python's p50 over that of redis-py with hiredis, 1 vector | 2.0, 2.2, 2.6 | 1.8, 1.6, 1.3 | 1.25 |
+| 100 vectors | 0.93, 0.89, 0.73 | 0.75, 0.71, 0.85 | 0.5 |
+| 1,000 vectors | 0.60, 0.60, 0.60 | **0.84, 0.60, 1.11** | 0.33 |
+| `to_numpy` of 500 vectors with two embeddings, ms | 52, 52, 55 | 0.46, 0.57, 0.57 | 1 |
+
+Only the last target is met, by returning views of one array instead of lists. Calls of 1,000 vectors got slower in most runs, and the cause is unknown: they bypass the new handler, so the suspects are `ColumnCopier` and the shared loop.
+
+Python's own work is 22 µs per single read, so a faster encoder would gain little. The rest is four wake-ups against Valkey's two. In the gateway, sending and waiting now take about half of the samples, and packing 4%. TLS was not measured.
 
 ## Against Feast
 
