@@ -61,7 +61,7 @@ The loops' clients do not count as processes, so the main client opens each rout
 | 1,000 vectors | 0.60, 0.60, 0.60 | **0.84, 0.60, 1.11** | 0.33 |
 | `to_numpy` of 500 vectors with two embeddings, ms | 52, 52, 55 | 0.46, 0.57, 0.57 | 1 |
 
-Only the last target is met, by returning views of one array instead of lists. Calls of 1,000 vectors got slower in most runs, and the cause is unknown: they bypass the new handler, so the suspects are `ColumnCopier` and the shared loop.
+Only the last target is met, by returning views of one array instead of lists. Calls of 1,000 vectors got slower in most runs, and the cause is not established. They go through Armeria, whose code the single reads no longer warm up; in one profile the compiler had 16% of the samples, and copying 19% against 21% before.
 
 Python's own work is 22 µs per single read, so a faster encoder would gain little. The rest is four wake-ups against Valkey's two. In the gateway, sending and waiting now take about half of the samples, and packing 4%. TLS was not measured.
 
