@@ -20,6 +20,8 @@
 
   <modules>
     <module>core</module>
+    <module>testing</module>
+    <module>location</module>
     <module>protocol</module>
     <module>client</module>
     <module>transform</module>
@@ -113,8 +115,25 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
         <groupId>dev.genlock</groupId>
         <artifactId>genlock-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.genlock</groupId>
+        <artifactId>genlock-testing</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.genlock</groupId>
+        <artifactId>genlock-location</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -402,6 +421,14 @@
           <configuration>
             <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- No test reaches AWS or a metadata service. S3Server replaces the unusable port 0. -->
+            <environmentVariables>
+              <AWS_ENDPOINT_URL>http://127.0.0.1:0</AWS_ENDPOINT_URL>
+              <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+              <AWS_REGION>us-east-1</AWS_REGION>
+              <AWS_ACCESS_KEY_ID>genlock-test</AWS_ACCESS_KEY_ID>
+              <AWS_SECRET_ACCESS_KEY>genlock-test-secret</AWS_SECRET_ACCESS_KEY>
+            </environmentVariables>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
             </systemPropertyVariables>

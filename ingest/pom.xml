@@ -14,13 +14,17 @@
   <description>File loads and stream ingestion.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client</allowed.modules>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-location</artifactId>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>
@@ -90,6 +94,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-testing</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -15,6 +15,7 @@ install_java_test_tools() {
   install_conda_program postgres postgresql
   install_conda_program valkey-server valkey-server
   install_conda_program prometheus prometheus
+  install_conda_program minio minio-server
   if [[ -z ${FEAST_PYTHON:-} ]]; then
     [[ -d .build/feast ]] || micromamba create -y -q -p "$PWD/.build/feast" -c conda-forge feast=0.59.0
     export FEAST_PYTHON=$PWD/.build/feast/bin/python

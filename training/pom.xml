@@ -14,7 +14,7 @@
   <description>Point-in-time training sets.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-ingest</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-ingest</allowed.modules>
   </properties>
 
   <dependencies>
