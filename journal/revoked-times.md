@@ -22,7 +22,12 @@ Corrections of 0.2.0 had the same wrong answer. Rows between such a correction a
 ## Limits
 
 - The filter needs the correction to be there. A replay that reaches a key before a restore has written that key can still displace a row in between.
-- A training set cannot tell which release made a correction, and applies the present rule to all.
+
+## Training sets
+
+We first gave training sets the present rule for every correction, and believed that they could not tell which release had made one. That omitted the producer's rows between a correction and the future row, for up to 5 minutes.
+But a store now acknowledges no correction while the stored row is dated in the future. A correction that was acknowledged before that row's time is therefore an old one, and for any other the two rules agree.
+So `CorrectionHistory` has the rule of 0.3.0 again, with its tests, and the manual defines a correction's created time as its acknowledgement.
 
 ## Tests
 

@@ -70,7 +70,7 @@ The six that were examined are the price of raising: a hidden row that is dated 
 
 ## Training and loads
 
-`AsOfIndex` uses the comparator. `CorrectionHistory` raises a correction to the future rows that it replaced, as the conversion does. `MissedMerge` uses the merge operator, and the
+`AsOfIndex` uses the comparator. `CorrectionHistory` [keeps the revoked rows of earlier releases](revoked-times.md#training-sets). `MissedMerge` uses the merge operator, and the
 backup's `RowSpool` no longer chooses among rows. `TiedRows` stays in SQL: it ranks a load's rows of equal event time by their index in the files, which no position holds.
 
 ## Tests and scripts

@@ -82,22 +82,44 @@ def test_training_set_equals_serving_after_corrections(client, manifest, join_va
     assert join_values(lookups, rows + corrections, corrections) == served
 
 
-@pytest.mark.parametrize("replaces_correction", [False, True])
-def test_correction_of_a_future_row_ranks_just_above_it(join_values, replaces_correction):
-    rows = [create_row(200, 30, -2), create_row(100, 100, -3), create_row(201, 201, 2)]
+def test_correction_revokes_a_future_row_and_its_replay(join_values):
+    rows = [create_row(200, 10, -1), create_row(200, 30, -2), create_row(100, 100, 2)]
+
+    assert join_values([(1, 50), (1, 300)], rows, [create_row(5, 20, 1)]) == [1, 2]
+
+
+def test_correction_that_waited_for_a_future_row_hides_the_rows_before_it(join_values):
+    rows = [create_row(200, 10, -1), create_row(100, 100, -2), create_row(202, 202, 2)]
+
+    assert join_values([(1, 201), (1, 202)], rows, [create_row(5, 200, 1)]) == [1, 2]
+
+
+def test_correction_revokes_the_replay_of_a_future_correction(join_values):
+    rows = [create_row(200, 30, -2), create_row(25, 50, 3)]
+    corrections = [create_row(200, 10, -1), create_row(5, 20, 1)]
+
+    assert join_values([(1, 300)], rows[:1], corrections) == [1]
+    assert join_values([(1, 300)], rows, [*corrections, create_row(6, 40, 2)]) == [3]
+
+
+@pytest.mark.parametrize("revokes_correction", [False, True])
+def test_correction_of_a_future_row_ranks_at_its_created_time(join_values, revokes_correction):
+    rows = [create_row(15, 30, -2), create_row(21, 40, 2)]
     corrections = [create_row(5, 20, 1)]
-    (corrections if replaces_correction else rows).append(create_row(200, 10, -1))
-    lookups = [(1, 50), (1, 200), (1, 300)]
+    (corrections if revokes_correction else rows).append(create_row(200, 10, -1))
+    lookups = [(1, 35), (1, 45), (1, 300)]
 
-    assert join_values(lookups, rows, corrections) == [1, 1, 2]
-    assert join_values(lookups, rows + corrections, corrections) == [1, 1, 2]
+    assert join_values(lookups, rows, corrections) == [1, 2, 2]
+    assert join_values(lookups, rows, corrections, [(18, create_row(18, 32, -3))]) == [1, 2, 2]
 
 
-def test_second_correction_keeps_the_rank_of_the_first(join_values):
-    rows = [create_row(200, 10, -1), create_row(200, 50, -1)]
-    corrections = [create_row(5, 20, 1), create_row(4, 40, 2)]
+def test_second_correction_keeps_the_rank_of_the_revoking_correction(join_values):
+    future_row_and_replay = [create_row(200, 10, -1), create_row(200, 30, -1)]
+    rows = [*future_row_and_replay, create_row(15, 50, -2), create_row(25, 60, 3)]
+    corrections = [create_row(5, 20, 1), create_row(6, 40, 2)]
 
-    assert join_values([(1, 30), (1, 45), (1, 300)], rows, corrections) == [1, 2, 2]
+    assert join_values([(1, 55), (1, 65)], rows, corrections) == [2, 3]
+    assert join_values([(1, 55), (1, 65)], rows + corrections, corrections) == [2, 3]
 
 
 def test_correction_replaces_a_loaded_row_until_the_next_snapshot(join_values):

@@ -2,13 +2,13 @@ package dev.genlock.training.join;
 
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.RowTrailer;
-import dev.genlock.training.join.CorrectionHistory.Correction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -113,41 +113,44 @@ final class AsOfIndex {
   /**
    * Must be called once, after the last {@link #offerRow}.
    *
-   * @param corrections in the order of their numbers. The key and visibility time of each must be
+   * @param corrections in the order of their effect. The key and visibility time of each must be
    *     among the lookups.
+   * @param revokesRow matches the corrections that replaced a row dated in the future
    */
-  void finish(List<Correction> corrections) {
-    Map<Integer, List<Correction>> correctionsBySlot =
+  void finish(List<HistoryRow> corrections, Predicate<HistoryRow> revokesRow) {
+    Map<Integer, List<HistoryRow>> correctionsBySlot =
         corrections.stream()
             .collect(
                 Collectors.groupingBy(
                     correction ->
                         findSlot(
-                            keyIds.findId(correction.row().key()),
-                            correction.row().getVisibleFromMicros())));
-
+                            keyIds.findId(correction.key()), correction.getVisibleFromMicros())));
+    int correctionCount = 0;
     for (int keyId = 0; keyId < keyIds.getKeys().size(); keyId++) {
       for (int slot = firstSlotByKeyId[keyId]; slot < firstSlotByKeyId[keyId + 1]; slot++) {
         if (slot > firstSlotByKeyId[keyId]) {
           keepGreater(writtenRows, slot, writtenRows.get(slot - 1));
           keepGreater(snapshotRows, slot, snapshotRows.get(slot - 1));
         }
-        for (Correction correction : correctionsBySlot.getOrDefault(slot, List.of())) {
-          applyCorrection(slot, correction);
+        for (HistoryRow correction : correctionsBySlot.getOrDefault(slot, List.of())) {
+          applyCorrection(slot, correction, ++correctionCount, revokesRow.test(correction));
         }
       }
     }
   }
 
-  /** As in a store, a correction ranks just above the rows that it replaces. */
-  private void applyCorrection(int slot, Correction correction) {
+  /**
+   * As in a store, a correction ranks just above the row that it replaces, and no lower than its
+   * arrival if it revokes that row.
+   */
+  private void applyCorrection(int slot, HistoryRow correction, int number, boolean revokesRow) {
     Row served = findServedRow(slot);
     long orderMicros =
         Math.max(
-            Math.max(correction.row().getEventMicros(), correction.futureRowMicros().get()),
+            revokesRow ? correction.getVisibleFromMicros() : correction.getEventMicros(),
             served == null ? Long.MIN_VALUE : served.getOrderMicros());
-    byte[] row = correction.row().bytes();
-    byte[] ordered = RowTrailer.setTrailer(row, 0, row.length, orderMicros, correction.number());
+    byte[] row = correction.bytes();
+    byte[] ordered = RowTrailer.setTrailer(row, 0, row.length, orderMicros, number);
     RowPosition position = RowPosition.read(ordered, 0, ordered.length);
     keepGreater(writtenRows, slot, new Row(row, Layer.NONE, 0, position));
     Row loaded = snapshotRows.get(slot);

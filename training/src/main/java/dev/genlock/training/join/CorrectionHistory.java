@@ -4,67 +4,123 @@ import dev.genlock.core.image.TimeLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The corrections of one source. A correction replaces the rows that were created before it, also
- * those that were dated in the future and so are not yet visible at its created time.
+ * The corrections of one source, and the rows that they revoke: those that were still dated in the
+ * future when they were corrected, and their replays.
+ *
+ * <p>Only releases before 0.4.0 acknowledged such a correction. A store now makes it wait until the
+ * row's time has passed, so its created time shows which rule applied.
  */
 final class CorrectionHistory {
-  /**
-   * A correction whose {@code number} grows with its created time.
-   *
-   * @param futureRowMicros the latest event time of a future row that it replaced
-   */
-  record Correction(HistoryRow row, int number, LongAccumulator futureRowMicros) {}
+  private record KeyAndTime(ByteBuffer key, long eventMicros) {
+    KeyAndTime(HistoryRow row) {
+      this(ByteBuffer.wrap(row.key()), row.getEventMicros());
+    }
+  }
 
-  private final List<Correction> corrections = new ArrayList<>();
+  private record Arrival(ByteBuffer key, long createdMicros) {}
 
-  /** By key, and then by visibility time. */
-  private final Map<ByteBuffer, NavigableMap<Long, List<Correction>>> correctionsByKey =
-      new HashMap<>();
+  private final Collection<HistoryRow> corrections;
 
-  CorrectionHistory(Collection<HistoryRow> rows) {
-    List<HistoryRow> sortedRows = new ArrayList<>(rows);
-    sortedRows.sort(
-        Comparator.comparingLong(HistoryRow::getCreatedMicros)
-            .thenComparingLong(HistoryRow::getEventMicros)
-            .thenComparingLong(HistoryRow::position));
-    for (HistoryRow row : sortedRows) {
-      Correction correction =
-          new Correction(
-              row, corrections.size() + 1, new LongAccumulator(Math::max, Long.MIN_VALUE));
-      corrections.add(correction);
-      correctionsByKey
+  /** For each key and visibility time, the latest created time of a correction. */
+  private final Map<ByteBuffer, NavigableMap<Long, Long>> createdTimesByKey = new HashMap<>();
+
+  private final Map<KeyAndTime, List<HistoryRow>> deferredRows = new HashMap<>();
+
+  private final Set<KeyAndTime> revokedCorrections = new HashSet<>();
+
+  CorrectionHistory(Collection<HistoryRow> corrections) {
+    this.corrections = corrections;
+    for (HistoryRow row : corrections) {
+      createdTimesByKey
           .computeIfAbsent(ByteBuffer.wrap(row.key()), _ -> new TreeMap<>())
-          .computeIfAbsent(row.getVisibleFromMicros(), _ -> new ArrayList<>())
-          .add(correction);
+          .merge(row.getVisibleFromMicros(), row.getCreatedMicros(), Math::max);
     }
-    rows.forEach(this::recordRow);
+    corrections.stream()
+        .filter(this::isRevoked)
+        .map(KeyAndTime::new)
+        .forEach(revokedCorrections::add);
   }
 
-  /** Returns the corrections in the order of their numbers. */
-  List<Correction> listCorrections() {
-    return corrections;
+  /** Returns the corrections that are not revoked, in the order of their effect. */
+  List<HistoryRow> listCorrections() {
+    return corrections.stream()
+        .filter(row -> !isRevoked(row))
+        .sorted(
+            Comparator.comparingLong(HistoryRow::getVisibleFromMicros)
+                .thenComparingLong(HistoryRow::getCreatedMicros)
+                .thenComparingLong(HistoryRow::getEventMicros)
+                .thenComparingLong(HistoryRow::position))
+        .toList();
   }
 
-  /** Raises the corrections that replaced {@code row} while it was a future row. Thread-safe. */
-  void recordRow(HistoryRow row) {
-    NavigableMap<Long, List<Correction>> byTime =
-        corrections.isEmpty() ? null : correctionsByKey.get(ByteBuffer.wrap(row.key()));
-    if (byTime == null) {
-      return;
+  boolean mayRevoke(HistoryRow row) {
+    return !corrections.isEmpty() && streamCreatedTimes(row).findAny().isPresent();
+  }
+
+  /**
+   * Holds {@code row} until all rows of its key and event time are known, unless it replays a
+   * revoked correction.
+   */
+  synchronized void deferRow(HistoryRow row) {
+    KeyAndTime identity = new KeyAndTime(row);
+    if (!revokedCorrections.contains(identity)) {
+      deferredRows.computeIfAbsent(identity, _ -> new ArrayList<>()).add(row);
     }
-    long eventMicros = row.getEventMicros();
-    byTime.subMap(eventMicros - TimeLimits.MAX_FUTURE_MICROS, eventMicros).values().stream()
+  }
+
+  synchronized List<HistoryRow> listUnrevokedRows() {
+    return deferredRows.values().stream()
+        .filter(rows -> rows.stream().noneMatch(this::isRevoked))
         .flatMap(List::stream)
-        .filter(correction -> row.getCreatedMicros() < correction.row.getCreatedMicros())
-        .forEach(correction -> correction.futureRowMicros.accumulate(eventMicros));
+        .toList();
+  }
+
+  /**
+   * Matches the corrections that were the first to revoke a row. A store drops the replay of a
+   * revoked row, so no later correction finds it. Must be called after the last {@link #deferRow}.
+   */
+  synchronized Predicate<HistoryRow> findRevokingCorrections() {
+    List<HistoryRow> originalRows = new ArrayList<>(corrections);
+    for (List<HistoryRow> rows : deferredRows.values()) {
+      originalRows.add(
+          Collections.min(rows, Comparator.comparingLong(HistoryRow::getCreatedMicros)));
+    }
+    Set<Arrival> arrivals = new HashSet<>();
+    for (HistoryRow row : originalRows) {
+      streamCreatedTimes(row)
+          .filter(micros -> row.getCreatedMicros() < micros)
+          .min(Comparator.naturalOrder())
+          .ifPresent(micros -> arrivals.add(new Arrival(ByteBuffer.wrap(row.key()), micros)));
+    }
+    return row ->
+        arrivals.contains(new Arrival(ByteBuffer.wrap(row.key()), row.getCreatedMicros()));
+  }
+
+  private boolean isRevoked(HistoryRow row) {
+    return streamCreatedTimes(row).anyMatch(micros -> row.getCreatedMicros() < micros);
+  }
+
+  /** Returns the created times of the corrections for which {@code row} is a future row. */
+  private Stream<Long> streamCreatedTimes(HistoryRow row) {
+    NavigableMap<Long, Long> times = createdTimesByKey.get(ByteBuffer.wrap(row.key()));
+    return times == null
+        ? Stream.empty()
+        : times
+            .subMap(row.getEventMicros() - TimeLimits.MAX_FUTURE_MICROS, row.getEventMicros())
+            .values()
+            .stream();
   }
 }

@@ -56,9 +56,15 @@ final class HistoryReader {
           openRows(history.patterns()),
           false,
           (row, length) -> {
-            corrections.recordRow(row);
-            offerRow(index, AsOfIndex.Layer.NONE, row, length);
+            if (corrections.mayRevoke(row)) {
+              corrections.deferRow(copyRow(row, length));
+            } else {
+              offerRow(index, AsOfIndex.Layer.NONE, row, length);
+            }
           });
+      corrections
+          .listUnrevokedRows()
+          .forEach(row -> offerRow(index, AsOfIndex.Layer.NONE, row, row.bytes().length));
     }
     for (int number = 0; number < history.snapshots().size(); number++) {
       readSnapshot(history.snapshots().get(number), 2 * number + 1, index);

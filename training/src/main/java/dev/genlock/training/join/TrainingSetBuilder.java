@@ -283,7 +283,7 @@ public final class TrainingSetBuilder {
         new HistoryReader(database, source.definition(), fields, request.fileOptions());
     CorrectionHistory correctionHistory =
         reader.readCorrections(source.history().correctionPatterns());
-    List<CorrectionHistory.Correction> corrections = correctionHistory.listCorrections();
+    List<HistoryRow> corrections = correctionHistory.listCorrections();
     // Each correction looks up the row that it replaced.
     AsOfIndex index =
         new AsOfIndex(
@@ -291,15 +291,15 @@ public final class TrainingSetBuilder {
             lookup ->
                 lookup < lookupCount
                     ? getKey.apply(lookup)
-                    : corrections.get(lookup - lookupCount).row().key(),
+                    : corrections.get(lookup - lookupCount).key(),
             lookup ->
                 lookup < lookupCount
                     ? getTimeMicros.applyAsLong(lookup)
-                    : corrections.get(lookup - lookupCount).row().getVisibleFromMicros());
+                    : corrections.get(lookup - lookupCount).getVisibleFromMicros());
     reader.readHistory(source.history(), correctionHistory, index);
     warnings.addAll(reader.getWarnings());
     historyRowCount += reader.getRowCount();
-    index.finish(corrections);
+    index.finish(corrections, correctionHistory.findRevokingCorrections());
     return (_, firstLookup, rowCount) -> {
       List<byte @Nullable []> sourceRows = new ArrayList<>(rowCount);
       IntStream.range(0, rowCount).forEach(row -> sourceRows.add(index.findRow(firstLookup + row)));

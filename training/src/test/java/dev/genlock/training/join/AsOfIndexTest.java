@@ -43,7 +43,7 @@ class AsOfIndexTest {
                     row.position,
                     row.bytes,
                     row.bytes.length));
-    index.finish(List.of());
+    index.finish(List.of(), _ -> false);
 
     for (int lookup = 0; lookup < keys.length; lookup++) {
       int key = keys[lookup];
