@@ -12,7 +12,7 @@ Data versions lost parts of that range. Three simulator seeds in about 80,000 an
 
 The first verdict nearly concealed the others: the three reports look alike, and only the first was the model's error.
 
-The range was later replaced by exact times; see [known-correction-drops-new-rows](bug-known-correction-drops-new-rows.md).
+The range was later replaced by exact times; see [known-correction-drops-new-rows](bugs/known-correction-drops-new-rows.md).
 
 ## Options
 

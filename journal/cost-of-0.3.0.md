@@ -17,4 +17,4 @@ The same measurement of the earlier commit fe881f27 gave 20%, 7% and 10% more. I
 Every run served all its reads, and no answer was wrong.
 
 The workload has no writes with an idempotency key, and no source with two generations. So it does not measure the
-[registry commit of a keyed write](bug-known-http-retry-at-other-gateway.md) or the [comparison of generations](complete-comparison.md).
+[registry commit of a keyed write](bugs/known-http-retry-at-other-gateway.md) or the [comparison of generations](complete-comparison.md).

@@ -49,4 +49,4 @@ shards unreadable during each sweep, and recording the required erasure's epoch 
 
 ## Future rows
 
-The erasure's time now also covers the stored rows; see [known-erased-future-row-returns](bug-known-erased-future-row-returns.md).
+The erasure's time now also covers the stored rows; see [known-erased-future-row-returns](bugs/known-erased-future-row-returns.md).

@@ -9,7 +9,7 @@
 | An erasure removed every stored row | Its time alone decides, and must not precede an acknowledged row. |
 | The rule of source lag (P6) omitted deleted keys | A tombstone counts as a row, unless both generations may lack the key. |
 | Memory refusals had 3.1 s of grace | 1 s again, or until the node has renewed its lease or is marked failed. Seed 75000703 showed that 1 s alone is wrong: a full node was cut off from the leader before its memory was freed, so its newest report was still that it was full. |
-| Purges have 120 s of their own | They count towards the 30 s of the final calls again; see `bug-simulated-purge-exceeds-limit.md`. |
+| Purges have 120 s of their own | They count towards the 30 s of the final calls again; see `bugs/simulated-purge-exceeds-limit.md`. |
 
 **Runs.** With the first three rules, over 2,000 seeds from 41001000 and 320 from 41000000 had no failure. With the first five, 550 seeds from 41020000 had none. The goal of 20,000 was not reached.
 On the classes of 0.2.0, the first three rules and the checks of as-of times and fed rollbacks fail 19 of the 40 seeds from 41000000.

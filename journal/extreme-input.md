@@ -71,7 +71,7 @@ probably because a compaction holds both copies of a table and reserves nothing.
 ## At cluster version 3
 
 Seed 13 ran for 15 minutes on three cores of a machine with a load average above 100. Bystanders waited up to 13.8 s, from three causes that the fixes since 0.2.0 had added:
-[a quadratic checkpoint](bug-skipped-partitions-stall-registry.md), [a manifest decoded for each deployment](bug-mass-promotion-stalls-registry.md) and [one large write](bug-large-write-refuses-small-writes.md).
+[a quadratic checkpoint](bugs/skipped-partitions-stall-registry.md), [a manifest decoded for each deployment](bugs/mass-promotion-stalls-registry.md) and [one large write](bugs/large-write-refuses-small-writes.md).
 
 After their fixes, each seed ran for 500 s on the same cores. All four still failed `--max-latency 1`, and nothing else.
 

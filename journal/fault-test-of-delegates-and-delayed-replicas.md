@@ -17,7 +17,7 @@ It found no violation in 153,349 read rows and 51,108 written ones. Its workload
 
 With six stores and every keyspace delayed, 15 rounds of pauses, kills, cuts, reshards and registry outages with a store's failure gave no violation in 115,291 read rows, and no failed read or write.
 
-`genlock verify --delayed` **failed** twice, without a wrong answer. The first run found [a bug of reshards](bug-slow-cluster-never-switches-reshard.md). After its fix, 26 reads of 612,223 calls failed while a killed store rejoined.
+`genlock verify --delayed` **failed** twice, without a wrong answer. The first run found [a bug of reshards](bugs/slow-cluster-never-switches-reshard.md). After its fix, 26 reads of 612,223 calls failed while a killed store rejoined.
 In those seconds the registry also failed a store that had no fault, at a load average near 100. That suggests starvation, and does not prove it.
 
 Twelve cuts of the registry leader, each 2 s after a follower's cut had healed, failed no read. That script takes 7 minutes by design.

@@ -37,7 +37,7 @@ Left as they are:
   stalled for 3.1 to 3.5 s instead of 1.4 s. Failing pings after the 1.2 s reader lease would shorten that, but would make every client
   resubscribe during any short lapse.
 - A flipped bit in the disk id of a voter in `raft-meta.conf` is unnoticed once the log no longer holds that entry. That node then cannot
-  reach that voter, which costs availability but no majority. This was [fixed later](bug-flipped-bit-in-list-of-voters.md).
+  reach that voter, which costs availability but no majority. This was [fixed later](bugs/flipped-bit-in-list-of-voters.md).
 
 Wrong guesses and faults of the harness:
 

@@ -29,7 +29,7 @@ Checked by reading the sources of `kafka-clients` 4.4.0 and of `confluentinc/sch
 | 408, 429 and server errors are retried; the names of Confluent Cloud's headers | `RestService` | Yes |
 | `?subject=` finds an id in any context | `AbstractSchemaRegistry.getSchemaKeyUsingContexts` | Only if the schema has that subject. Otherwise the default context answers, so the URL must name the context. The manual now says so. |
 | Protobuf indexes are a counted list of varints, count only messages, and are `[0]` if empty | `MessageIndexes`, `ProtobufSchema.toMessageName` | Yes |
-| They refer to the schema's own file | `ProtobufSchema.effectiveFile` | [No; fixed](bug-protobuf-public-import-rejects-records.md) |
+| They refer to the schema's own file | `ProtobufSchema.effectiveFile` | [No; fixed](bugs/protobuf-public-import-rejects-records.md) |
 | A decimal has its digits in field 1 and its scale in field 3 | `decimal.proto` | Yes |
 | An Avro payload has Avro's binary encoding | `AbstractKafkaAvroSerializer` | Except for a top-level `bytes` schema, which is neither a row nor a key type |
-| The payload holds the field's value | `SchemaString.ruleSet` | [Not under a rule; refused](bug-schema-rules-ignored.md) |
+| The payload holds the field's value | `SchemaString.ruleSet` | [Not under a rule; refused](bugs/schema-rules-ignored.md) |

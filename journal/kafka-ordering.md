@@ -40,7 +40,7 @@ Three rules make it exact:
 Without the saved base, the new test fails for the same and for another writer. Both earlier reproductions now pass against a real broker: the Kafka Streams count has 0 of 200 keys wrong, and the compacted
 topic serves its last value after a `kill -9`. A backlog of a million JSON records took 88,000 and 107,000 rows/s from a compacted topic, against 93,000 and 126,000 in the same rounds without compaction, on a busy machine.
 
-The price is on compacted topics only: up to 100 ms of batching, and no ingestion without the registry. Compaction that is turned on between a crash and the restart gives a gap ([bug](bug-known-compaction-enabled-after-crash.md)).
+The price is on compacted topics only: up to 100 ms of batching, and no ingestion without the registry. Compaction that is turned on between a crash and the restart gives a gap ([bug](bugs/known-compaction-enabled-after-crash.md)).
 
 ## Checkpoints
 
@@ -61,5 +61,5 @@ created at the time of its offset. A stored row is then before a delete exactly 
 |---|---|
 | No memory across records | Impossible while event times keep their microseconds. The same delete must lie above a row at 400 us if it follows that row, and below it otherwise. |
 | Raise a row only just above the delete | Built. A restarted node knows only a bound of the delete's time, so a replay computed lower times, and its next row lost (seed 981). |
-| A flag in the stored row that marks it as ordered by offset | Not enough alone, because the next row needs the time that this one stated. [The row now keeps both](bug-forgotten-delete-misorders-rows.md). |
-| One base for all records | Built. A replay then [created rows later than 0.2.0 had](bug-replay-after-upgrade-undoes-push.md). |
+| A flag in the stored row that marks it as ordered by offset | Not enough alone, because the next row needs the time that this one stated. [The row now keeps both](bugs/forgotten-delete-misorders-rows.md). |
+| One base for all records | Built. A replay then [created rows later than 0.2.0 had](bugs/replay-after-upgrade-undoes-push.md). |

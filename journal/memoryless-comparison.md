@@ -6,7 +6,7 @@ This replaces [the complete comparison](complete-comparison.md).
 
 The registry kept a record of missed rows for each pair of generations, with rules for starting, ending, setting aside and restoring it. The primaries guessed with a Bloom filter which old keys had come from a load.
 
-- The guess opened the gate for [a backdated key](bug-backdated-new-key-counts-as-history.md), and closed it for [a first snapshot](bug-first-snapshot-history-counts-as-missed.md).
+- The guess opened the gate for [a backdated key](bugs/backdated-new-key-counts-as-history.md), and closed it for [a first snapshot](bugs/first-snapshot-history-counts-as-missed.md).
 - Every pair of a source's generations was compared in every status request. With 400 generations, unrelated writes had a p99 of 408 to 576 ms.
 - A row counted as missed after 5 s. Two generations that got identical rows 8 s apart refused 8 of 8 rollbacks, while a row that was up to 5 s newer never counted.
 
@@ -41,7 +41,7 @@ A client repeats a request after 5 and 15 s. Its attempts share one wait by thei
 - **No tolerance in event time.** A row that is 2 ms newer is a different value. Two jobs that stamp their own clocks on the same record now differ, and need a declaration.
 - **A later delete ends a miss.** The old rule ignored the target's own deletes, which needed its record of the missed rows.
 - **Stale rows.** A key whose rows are both older than the longest `max_staleness` of the target's views is not missed. A retirement ignores that bound, because a view may be added later.
-- **A load that is dated earlier than the one before it** counts as of the target's snapshot. Without `--as-of`, an export that drops its newest key moves back in time, and [its deletes would be hidden](bug-replace-deletes-without-as-of-not-compared.md).
+- **A load that is dated earlier than the one before it** counts as of the target's snapshot. Without `--as-of`, an export that drops its newest key moves back in time, and [its deletes would be hidden](bugs/replace-deletes-without-as-of-not-compared.md).
 - **A merge load has no exemption.** Its rows cannot be told from later pushes. Old keys that only the newer generation's initial merge load has now refuse a rollback, until one declaration.
 - **A retirement that passes still records a loss**, up to the target's snapshot or declaration. That changes nothing until a rollback of data takes the snapshot back.
 - **A declaration covers pushes beside other entities for 5 minutes.** Such generations have no key in common, and pushes prove nothing, so only a declaration can pass them. If it covered only its own time, the other generation's next row would refuse again, and the printed remedy would not work. If it lasted for `max_lag`, it would last for ever under `never`, which is the case that this rule exists for. The limit only has to outlast the time between two commands.

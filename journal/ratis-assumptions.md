@@ -7,14 +7,14 @@ The sources of `ratis-server`, `ratis-server-api`, `ratis-grpc` and `ratis-commo
 
 | Assumption | Source | Bug |
 |---|---|---|
-| A follower's voters are those of its log | `ServerState.updateConfiguration`, `notifyTruncatedLogEntry`, `SnapshotInstallationHandler` | [Forgotten in three cases](bug-truncation-forgets-new-voters.md) |
-| An installed snapshot discards a log that contradicts it | `SegmentedRaftLog.onSnapshotInstalled` | [Only one that ends within it](bug-snapshot-keeps-uncommitted-entries.md) |
-| A voter's last entry never falls behind what it acknowledged | `ServerState.getLastEntry`, `StateMachineUpdater.reload` | [It does until a snapshot is loaded](bug-installed-snapshot-shortens-log.md) |
-| A follower commits only entries that it has compared | `ServerImplUtils.effectiveCommitIndex` | [One more without a previous entry](bug-first-append-commits-unchecked-entry.md) |
-| Every pause of the state machine ends | `ServerState.installSnapshot` | [Not that of an abandoned installation](bug-abandoned-installation-ends-snapshots.md) |
-| An election ends within its timeout | `LeaderElection.waitForResults` starts the timer after the requests are submitted | [A vote could outlast the gate's wait](bug-forgotten-vote-elects-second-leader.md) |
+| A follower's voters are those of its log | `ServerState.updateConfiguration`, `notifyTruncatedLogEntry`, `SnapshotInstallationHandler` | [Forgotten in three cases](bugs/truncation-forgets-new-voters.md) |
+| An installed snapshot discards a log that contradicts it | `SegmentedRaftLog.onSnapshotInstalled` | [Only one that ends within it](bugs/snapshot-keeps-uncommitted-entries.md) |
+| A voter's last entry never falls behind what it acknowledged | `ServerState.getLastEntry`, `StateMachineUpdater.reload` | [It does until a snapshot is loaded](bugs/installed-snapshot-shortens-log.md) |
+| A follower commits only entries that it has compared | `ServerImplUtils.effectiveCommitIndex` | [One more without a previous entry](bugs/first-append-commits-unchecked-entry.md) |
+| Every pause of the state machine ends | `ServerState.installSnapshot` | [Not that of an abandoned installation](bugs/abandoned-installation-ends-snapshots.md) |
+| An election ends within its timeout | `LeaderElection.waitForResults` starts the timer after the requests are submitted | [A vote could outlast the gate's wait](bugs/forgotten-vote-elects-second-leader.md) |
 
-Two more were found on separate processes: a leader [never replaces a stalled channel](bug-no-election-after-healed-cut.md#the-leaders-channels), and [repeats a refused snapshot without a delay](bug-refused-snapshot-exhausts-leader-heap.md).
+Two more were found on separate processes: a leader [never replaces a stalled channel](bugs/no-election-after-healed-cut.md#the-leaders-channels), and [repeats a refused snapshot without a delay](bugs/refused-snapshot-exhausts-leader-heap.md).
 
 ## Confirmed by reading
 
@@ -38,7 +38,7 @@ Two more were found on separate processes: a leader [never replaces a stalled ch
 
 - An election takes the monitor of a wrapper, not of the server, so it races with incoming requests. `changeToLeader` checks the role again, and no unsafe order was found.
 - A candidate with a committed entry ignores the votes of empty logs. That can delay an election until a founder has got its first entry.
-- `StateMachineUpdater.reload` publishes the applied index two statements before it ends the load, so a whole installation between those would [not be loaded](bug-second-snapshot-stops-follower-applying.md).
+- `StateMachineUpdater.reload` publishes the applied index two statements before it ends the load, so a whole installation between those would [not be loaded](bugs/second-snapshot-stops-follower-applying.md).
 - A late chunk of the present leader's snapshot also replaces the follower's list of voters, by the one that the leader had when it sent the chunk.
 
 Not read: the staging of new voters, the segment cache's eviction, gRPC's flow control and TLS.

@@ -41,5 +41,5 @@ The 64 scripts on the registry, the cluster and access ran before commands moved
 
 | Script | Cause |
 |---|---|
-| `staggered-power-loss` | The [known issue](bug-staggered-power-loss.md) |
+| `staggered-power-loss` | The [known issue](bugs/staggered-power-loss.md) |
 | `writer-sends-restore-rows` | It does not compile. A copy with `setTrailer` in place of `addTrailer` passes. |

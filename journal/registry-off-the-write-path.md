@@ -15,7 +15,7 @@ With [lease delegates](lease-delegates.md), store nodes accept writes without a 
 
 ## Why `WriteLedger` stays
 
-A repeat with an opaque key can be told from a first attempt only by a replicated record that precedes the rows; see [keyed-write-waits-for-election](bug-keyed-write-waits-for-election.md). None of these was built:
+A repeat with an opaque key can be told from a first attempt only by a replicated record that precedes the rows; see [keyed-write-waits-for-election](bugs/keyed-write-waits-for-election.md). None of these was built:
 
 | Option | Objection |
 |---|---|

@@ -4,8 +4,8 @@
 
 A correction replaces whatever its key holds. If only a repeat reaches the key, the store must tell a row that was written since the first attempt from a replay of the bad row.
 Both have a later created time than the first attempt, and a caller may set any `_created_time`, so the stored rows of the two histories can be equal. Every rule on created times therefore fixed one and broke the other:
-[failed-correction-repeat-undoes-write](bug-failed-correction-repeat-undoes-write.md), [repeated-correction-keeps-future-row](bug-repeated-correction-keeps-future-row.md),
-[split-correction-loses-to-replay](bug-split-correction-loses-to-replay.md) and [unsent-correction-part-undoes-write](bug-unsent-correction-part-undoes-write.md).
+[failed-correction-repeat-undoes-write](bugs/failed-correction-repeat-undoes-write.md), [repeated-correction-keeps-future-row](bugs/repeated-correction-keeps-future-row.md),
+[split-correction-loses-to-replay](bugs/split-correction-loses-to-replay.md) and [unsent-correction-part-undoes-write](bugs/unsent-correction-part-undoes-write.md).
 
 ## Decision
 

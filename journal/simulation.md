@@ -74,9 +74,9 @@ Each figure counts the seeds of one intermediate commit, on a shared machine. A 
 | Seeds | Failures | Causes |
 |---|---:|---|
 | Over 1,000 without a cut | 0 | |
-| 300, all cut | 31 | 18 by [a blocked client port](bug-unreachable-client-port-blocks-writes.md); one by [repeated elections](bug-deferred-registrations-cause-elections.md); 11 without a connected majority; one not analysed |
-| About 2,500, all cut | 9 | Three by [a withdrawn route](bug-withdrawn-route-of-stopped-view-is-unavailable.md); one by [a node that returned](bug-partly-cut-node-returns.md); two each by the checker's models of [routes](bug-route-model-restores-left-inactive-route.md) and [expiry](bug-key-model-expires-hidden-write.md); one by saturation |
-| About 2,500, a quarter cut | 2 | The rule of [memory refusals](exact-row-checker.md); [an erased correction](bug-erasure-forgets-revoked-future-row.md) |
+| 300, all cut | 31 | 18 by [a blocked client port](bugs/unreachable-client-port-blocks-writes.md); one by [repeated elections](bugs/deferred-registrations-cause-elections.md); 11 without a connected majority; one not analysed |
+| About 2,500, all cut | 9 | Three by [a withdrawn route](bugs/withdrawn-route-of-stopped-view-is-unavailable.md); one by [a node that returned](bugs/partly-cut-node-returns.md); two each by the checker's models of [routes](bugs/route-model-restores-left-inactive-route.md) and [expiry](bugs/key-model-expires-hidden-write.md); one by saturation |
+| About 2,500, a quarter cut | 2 | The rule of [memory refusals](exact-row-checker.md); [an erased correction](bugs/erasure-forgets-revoked-future-row.md) |
 
 The first form of the rule was narrowed three times.
 

@@ -13,4 +13,4 @@ Each was run at 5726c125 with `genlock simulate --seed N --trace FILE`, and fail
 In three of the memory seeds, the node's process ended while it was full, or just after. The leader keeps a node's last memory report across its registration, which
 `TableMemoryTest.restartedNodeIsNotJudgedByTheMemoryOfItsPreviousProcess` reproduces. That this caused those three refusals is inferred from the times.
 
-Seed 50120144 is explained in `bug-slow-write-never-completes.md`, and seed 50150834 in `bug-delayed-heartbeat-replaces-newer.md`.
+Seed 50120144 is explained in `bugs/slow-write-never-completes.md`, and seed 50150834 in `bugs/delayed-heartbeat-replaces-newer.md`.

@@ -67,7 +67,7 @@ The changed checks below, and those of [the comparison](memoryless-comparison.md
 | P6 exempts `--accept-shared-gap` | Correct: only that command, for each deployment only the sources of its own active route, and stopped generations are still reported. |
 | No refusal is expected after the target's own later delete | Correct: the delete is the key's latest change, so `NOT_FOUND` is current. |
 | `droppedTombstoneThatBothGenerationsReceivedDeletesNoOtherKey` writes another row | Acceptable. The product became stricter, because the target must reach the snapshot's time, and the test still checks its subject. |
-| Old keys that only an initial merge load has refuse a rollback | Kept. Such a row cannot be told from a backdated push, whose created time the producer may set, so an exemption would reopen [that bug](bug-backdated-new-key-counts-as-history.md). `status` shows it beforehand, and the printed declaration or a first load with `--mode replace` avoids it. |
+| Old keys that only an initial merge load has refuse a rollback | Kept. Such a row cannot be told from a backdated push, whose created time the producer may set, so an exemption would reopen [that bug](bugs/backdated-new-key-counts-as-history.md). `status` shows it beforehand, and the printed declaration or a first load with `--mode replace` avoids it. |
 | `second-restore-keeps-first-gap` fails | The script is obsolete: no replay ends the gap of a restore now. After two restores, the printed declaration does. |
 
 ## Changed checks

@@ -23,7 +23,7 @@ Each row includes the changes above it. Every output file equalled the old one b
 The runs vary by as much as the last two changes gain. Single profiles show `offerRow` falling from 13.5 to 6.5 s of CPU with the dictionary, and the fetch and
 conversion from 6.3 to 3.8 s with chunks, so the table probably credits chunks with some of the dictionary's gain. DuckDB's query alone took 0.7 to 0.8 s. It computes no statuses, and knows no created times.
 
-Lists remain for more than 32 features, because wide tables spill (`bug-wide-training-set-never-ends.md`). The limit of 64 values is cautious, and was not tuned.
+Lists remain for more than 32 features, because wide tables spill (`bugs/wide-training-set-never-ends.md`). The limit of 64 values is cautious, and was not tuned.
 Chunks serve only files whose selected columns are bools, 32- and 64-bit numbers, strings and times: the driver's vectors have no lists or blobs. They stream: the first chunk of a query
 of 200M rows came in 0.01 s under a memory limit of 200 MB. `load` shares this reader, and was not timed.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`LogReplayTest` passed when [the branch for redundant writers was lost](bug-upgrade-executes-refused-promotion.md), because no recorded log reached it.
+`LogReplayTest` passed when [the branch for redundant writers was lost](bugs/upgrade-executes-refused-promotion.md), because no recorded log reached it.
 
 ## Method
 

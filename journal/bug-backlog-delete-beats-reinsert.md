@@ -1,5 +1,0 @@
-# Catching up on many partitions deleted live keys
-
-**Found by** an independent tester of the Kafka connector.
-
-**Cause, fix, test and cost.** Those of [added-column-replay-deletes-live-rows](bug-added-column-replay-deletes-live-rows.md).

@@ -1,5 +1,0 @@
-# A store node with a full disk and an archive restarted for ever
-
-**Found by** an independent tester of disk faults.
-
-**Cause, fix, test and cost.** Those of [crash-looping-store-is-never-replaced](bug-crash-looping-store-is-never-replaced.md).
