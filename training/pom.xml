@@ -26,5 +26,10 @@
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-ingest</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

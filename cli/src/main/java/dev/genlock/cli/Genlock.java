@@ -213,7 +213,7 @@ public final class Genlock {
       case FileSystemException failure -> GenlockException.invalidArgument(failure.toString());
       // The JDK reports a failed read or write, such as ENOSPC or EIO, with the base class.
       case IOException failure when failure.getClass() == IOException.class ->
-          GenlockException.invalidArgument("I/O error on this machine: " + failure.getMessage());
+          GenlockException.invalidArgument("I/O error: " + failure.getMessage());
       default -> new GenlockException(ErrorCode.INTERNAL, error.toString(), error);
     };
   }

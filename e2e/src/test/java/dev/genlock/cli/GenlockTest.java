@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Tests argument handling, exit codes and error output against a stub gateway. */
@@ -89,12 +90,10 @@ class GenlockTest {
     "--output, backup --output s3://backups/monday",
     "--output, backup -o=gs:/backups/monday",
     "DIR, restore s3://backups/monday",
-    "FILE, load stats@1 a.csv abfss://lake@account/rows",
     "ROWS, push stats@1 https://example.invalid/rows.json",
     "PATH, apply file:///definitions.yaml",
     "MANIFEST, promote eta=s3://models/manifest.json",
     "MANIFEST, get eta=s3://models/manifest.json id=1",
-    "--source, training-set --manifest m --entities e -o o --source stats@1=hdfs://history",
     "--data-dir, cluster status --data-dir s3://cluster"
   })
   void urlIsRefusedAsAPath(String argumentName, String command) {
@@ -103,6 +102,22 @@ class GenlockTest {
       arguments.add(urlOption);
     }
     runCommand(arguments.toArray()).assertFailure(1, argumentName + " is the URL");
+    assertThat(requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "load stats@1 a.csv abfss://lake@account/rows",
+        "load stats@1 s3:/bucket/rows",
+        "training-set --manifest m --entities e -o o --source stats@1=hdfs://history"
+      })
+  void otherSchemeThanS3IsRefusedAsADataLocation(String command) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
+    if (!command.startsWith("training-set")) {
+      arguments.add(urlOption);
+    }
+    runCommand(arguments.toArray()).assertFailure(1, "has the unsupported scheme");
     assertThat(requests).isEmpty();
   }
 

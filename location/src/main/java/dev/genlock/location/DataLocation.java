@@ -39,7 +39,7 @@ public sealed interface DataLocation permits LocalLocation, S3Location {
     if (text.isEmpty()) {
       throw invalidArgument("a file name is empty");
     }
-    Matcher uri = Pattern.compile("(?s)([a-zA-Z][a-zA-Z0-9+.-]+)://(.*)").matcher(text);
+    Matcher uri = Pattern.compile("(?s)([a-zA-Z][a-zA-Z0-9+.-]*:/+)(.*)").matcher(text);
     if (!uri.matches()) {
       try {
         return of(Path.of(text));
@@ -47,9 +47,9 @@ public sealed interface DataLocation permits LocalLocation, S3Location {
         throw invalidArgument(text + " is not a valid file name: " + e.getMessage());
       }
     }
-    if (!uri.group(1).equalsIgnoreCase("s3")) {
+    if (!uri.group(1).equalsIgnoreCase("s3://")) {
       throw invalidArgument(
-          "%s has the unsupported scheme %s://; use a local path or s3://BUCKET/PATH"
+          "%s has the unsupported scheme %s; use a local path or s3://BUCKET/PATH"
               .formatted(text, uri.group(1)));
     }
     return S3Location.parseBucketAndKey(uri.group(2));
@@ -67,6 +67,14 @@ public sealed interface DataLocation permits LocalLocation, S3Location {
 
   /** Returns the last name, which is empty for a root or a bucket. */
   String getName();
+
+  /** Returns the root, the bucket or the current directory, from which the names lead here. */
+  DataLocation getRoot();
+
+  List<String> listNames();
+
+  /** Returns the absolute location without {@code .} and {@code ..}, without any I/O. */
+  DataLocation toAbsolute();
 
   /** Returns the absolute location without symbolic links. A local one must exist. */
   DataLocation resolveLinks() throws IOException;

@@ -5,7 +5,8 @@ import java.time.Instant;
 /**
  * The attributes of a file or directory.
  *
- * @param lastModified {@link Instant#EPOCH} for a directory in S3
+ * @param lastModified {@link Instant#EPOCH} for a directory in S3, unless {@link
+ *     DataLocation#findEntry} has found an object that marks it
  * @param version a text that differs once the file has been rewritten or replaced
  */
 public record FileEntry(
@@ -14,6 +15,7 @@ public record FileEntry(
   public enum Kind {
     FILE,
     DIRECTORY,
+    /** A symbolic link whose target is missing or cannot be reached. */
     DANGLING_LINK,
     /** A pipe, socket or device. */
     SPECIAL

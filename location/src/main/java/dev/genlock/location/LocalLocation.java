@@ -40,6 +40,23 @@ public record LocalLocation(Path path) implements DataLocation {
   }
 
   @Override
+  public DataLocation getRoot() {
+    return new LocalLocation(Objects.requireNonNullElse(path.getRoot(), Path.of("")));
+  }
+
+  @Override
+  public List<String> listNames() {
+    List<String> names = new ArrayList<>();
+    path.forEach(name -> names.add(name.toString()));
+    return names;
+  }
+
+  @Override
+  public DataLocation toAbsolute() {
+    return new LocalLocation(path.toAbsolutePath().normalize());
+  }
+
+  @Override
   public DataLocation resolveLinks() throws IOException {
     return new LocalLocation(path.toRealPath());
   }
@@ -49,7 +66,7 @@ public record LocalLocation(Path path) implements DataLocation {
     BasicFileAttributes attributes;
     try {
       attributes = Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-      if (attributes.isSymbolicLink() && !Files.notExists(path)) {
+      if (attributes.isSymbolicLink() && Files.exists(path)) {
         attributes = Files.readAttributes(path, BasicFileAttributes.class);
       }
     } catch (NoSuchFileException e) {

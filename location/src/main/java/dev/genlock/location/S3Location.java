@@ -53,6 +53,21 @@ public record S3Location(String bucket, String key) implements DataLocation {
   }
 
   @Override
+  public DataLocation getRoot() {
+    return new S3Location(bucket, "");
+  }
+
+  @Override
+  public List<String> listNames() {
+    return key.isEmpty() ? List.of() : List.of(key.split("/", -1));
+  }
+
+  @Override
+  public DataLocation toAbsolute() {
+    return this;
+  }
+
+  @Override
   public DataLocation resolveLinks() {
     return this;
   }
@@ -63,7 +78,7 @@ public record S3Location(String bucket, String key) implements DataLocation {
     if (!key.isEmpty()) {
       try {
         HeadObjectResponse head = readHead();
-        if (head.contentLength() > 0 || !hasChildren()) {
+        if (head.contentLength() > 0 || findFirstObject() == null) {
           return new FileEntry(
               this, Kind.FILE, head.contentLength(), head.lastModified(), head.eTag());
         }
@@ -71,17 +86,23 @@ public record S3Location(String bucket, String key) implements DataLocation {
         // The name may still be that of a directory.
       }
     }
-    return hasChildren() || key.isEmpty() ? createDirectoryEntry(key) : null;
+    S3Object first = findFirstObject();
+    if (first != null && first.key().equals(getPrefix())) {
+      return new FileEntry(this, Kind.DIRECTORY, 0, first.lastModified(), "");
+    }
+    return first != null || key.isEmpty() ? createDirectoryEntry(key) : null;
   }
 
   HeadObjectResponse readHead() throws IOException {
     return call(client -> client.headObject(request -> request.bucket(bucket).key(key)));
   }
 
-  private boolean hasChildren() throws IOException {
-    return !call(client -> client.listObjectsV2(startListing().maxKeys(1).build()))
+  private @Nullable S3Object findFirstObject() throws IOException {
+    return call(client -> client.listObjectsV2(startListing().maxKeys(1).build()))
         .contents()
-        .isEmpty();
+        .stream()
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -115,6 +136,9 @@ public record S3Location(String bucket, String key) implements DataLocation {
         }
       }
       for (CommonPrefix child : page.commonPrefixes()) {
+        if (child.prefix().equals("/")) {
+          throw new IOException(this + " has keys that start with a slash, which no path can name");
+        }
         entries.add(createDirectoryEntry(child.prefix().substring(0, child.prefix().length() - 1)));
       }
     }

@@ -1,6 +1,7 @@
 package dev.genlock.cli.command;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.location.DataLocation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -9,10 +10,16 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 
-/** Refuses a URL where a command takes a path, since {@code s3://a} is also a relative path. */
+/**
+ * Refuses a URL that a path argument does not support, since {@code s3://a} is also a relative
+ * path.
+ */
 public final class PathArguments {
   /** The labels of text arguments that name files. */
   private static final Pattern PATH_LABEL = Pattern.compile("(.*=)?FILE|ROWS");
+
+  /** The labels of text arguments that name a {@link DataLocation}. */
+  private static final Pattern LOCATION_LABEL = Pattern.compile("(.*=)?LOCATION");
 
   /** May follow {@code NAME=}, but not the start of JSON. Path types leave only one slash. */
   private static final Pattern URL =
@@ -23,7 +30,12 @@ public final class PathArguments {
   /** Checks each path option and argument of {@code command} and its subcommands. */
   public static void checkCommand(ParseResult command) {
     for (ArgSpec argument : command.matchedArgs()) {
-      if (List.of(argument.auxiliaryTypes()).contains(Path.class)
+      if (LOCATION_LABEL.matcher(argument.paramLabel()).matches()) {
+        argument.originalStringValues().stream()
+            .map(URL::matcher)
+            .filter(Matcher::matches)
+            .forEach(url -> DataLocation.parse(url.group(1)));
+      } else if (List.of(argument.auxiliaryTypes()).contains(Path.class)
           || PATH_LABEL.matcher(argument.paramLabel()).matches()) {
         String name =
             argument instanceof OptionSpec option ? option.longestName() : argument.paramLabel();
@@ -38,7 +50,7 @@ public final class PathArguments {
     Matcher url = URL.matcher(value);
     if (url.matches()) {
       throw GenlockException.invalidArgument(
-          ("%s is the URL %s, but only local paths are supported; pass a local path, and copy the"
+          ("%s is the URL %s, but it takes only a local path; copy the"
                   + " files with the storage service's own tool")
               .formatted(argumentName, GenlockException.formatValue(url.group(1))));
     }

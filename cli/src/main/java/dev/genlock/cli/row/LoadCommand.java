@@ -38,8 +38,9 @@ public final class LoadCommand implements Callable<Integer> {
   @Parameters(
       index = "1..*",
       arity = "1..*",
-      paramLabel = "FILE",
-      description = "A file, a directory, or a glob such as 'exports/**/*.parquet'.")
+      paramLabel = "LOCATION",
+      description =
+          "A file, a directory, or a glob such as 'exports/**/*.parquet'; local or s3://.")
   private List<String> patterns;
 
   @Option(

@@ -9,13 +9,17 @@ import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.cli.command.TimeArguments;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.core.row.ValueCoercion;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.LocalLocation;
 import dev.genlock.training.join.TrainingSetBuilder;
 import dev.genlock.training.join.TrainingSetRequest;
 import dev.genlock.training.join.TrainingSetResult;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,45 +50,45 @@ public final class TrainingSetCommand implements Callable<Integer> {
   @Option(
       names = "--manifest",
       required = true,
-      paramLabel = "FILE",
+      paramLabel = "LOCATION",
       description = "The features and their generations, from 'manifest create'.")
-  private Path manifestFile;
+  private String manifestFile;
 
   @Option(
       names = "--entities",
       required = true,
-      paramLabel = "FILE",
+      paramLabel = "LOCATION",
       description = "Rows with the manifest's keys and a time. Other columns are copied.")
   private String entityPattern;
 
   @Option(
       names = "--source",
       arity = "1..*",
-      paramLabel = "SOURCE@N=FILE",
+      paramLabel = "SOURCE@N=LOCATION",
       description = "A source's history: a file, a directory or a glob. May be repeated.")
   private List<String> sources = new ArrayList<>();
 
   @Option(
       names = "--snapshot",
       arity = "1..*",
-      paramLabel = "SOURCE@N[@AS_OF]=FILE",
+      paramLabel = "SOURCE@N[@AS_OF]=LOCATION",
       description = "The files of one replace load, which deletes other keys. May be repeated.")
   private List<String> snapshots = new ArrayList<>();
 
   @Option(
       names = "--correction",
       arity = "1..*",
-      paramLabel = "SOURCE@N=FILE",
+      paramLabel = "SOURCE@N=LOCATION",
       description = "The rows of 'push --overwrite', with their created times. May be repeated.")
   private List<String> corrections = new ArrayList<>();
 
   @Option(
       names = {"-o", "--output"},
       required = true,
-      paramLabel = "FILE",
+      paramLabel = "LOCATION",
       description =
           "A Parquet or .csv file. For train.parquet, the manifest is written to train.manifest.json.")
-  private Path outputFile;
+  private String outputFile;
 
   @Option(
       names = "--time-column",
@@ -106,23 +110,34 @@ public final class TrainingSetCommand implements Callable<Integer> {
   private List<String> completeSinceTimes = new ArrayList<>();
 
   @Override
-  public Integer call() {
-    String stem =
-        String.valueOf(outputFile.getFileName()).replaceFirst("(?i)\\.(parquet|csv)$", "");
-    Path manifestCopy = outputFile.resolveSibling(stem + ".manifest.json");
+  public Integer call() throws IOException {
+    String stem = outputFile.replaceFirst("(?i)\\.(parquet|csv)$", "");
+    DataLocation manifestCopy = DataLocation.parse(stem + ".manifest.json");
     TrainingSetResult result =
         TrainingSetBuilder.build(
             new TrainingSetRequest(
-                Manifest.read(manifestFile),
+                readManifest(),
                 entityPattern,
                 timeColumn,
                 parseHistories(),
                 fileOptions.toFileOptions(),
-                outputFile,
+                DataLocation.parse(outputFile),
                 manifestCopy));
     result.warnings().forEach(warning -> output.printMessage("warning: " + warning));
     output.printResult(result, () -> formatResult(result, manifestCopy));
     return ExitCodes.SUCCESS;
+  }
+
+  private Manifest readManifest() throws IOException {
+    DataLocation location = DataLocation.parse(manifestFile);
+    if (location instanceof LocalLocation(Path path)) {
+      return Manifest.read(path);
+    }
+    try {
+      return Manifest.fromJson(location.readBytes());
+    } catch (GenlockException e) {
+      throw e.withContext("manifest " + location);
+    }
   }
 
   private Map<GenerationName, TrainingSetRequest.History> parseHistories() {
@@ -202,7 +217,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
     return values;
   }
 
-  private String formatResult(TrainingSetResult result, Path manifestCopy) {
+  private String formatResult(TrainingSetResult result, DataLocation manifestCopy) {
     List<String> headers = new ArrayList<>(List.of("FEATURE", "GENERATION"));
     Arrays.stream(FeatureStatus.values()).forEach(status -> headers.add(status.name()));
     TextTable table = new TextTable(headers.toArray(new String[0]));

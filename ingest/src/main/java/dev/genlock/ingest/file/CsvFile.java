@@ -7,7 +7,6 @@ import dev.genlock.core.error.GenlockException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -54,7 +53,7 @@ final class CsvFile implements FilePart {
   }
 
   @Override
-  public Path getPath() {
+  public DataFile getPath() {
     return file.path();
   }
 

@@ -3,9 +3,10 @@ package dev.genlock.ingest.file;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,12 +17,12 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The entry point of this package: the local data files that some patterns name.
+ * The entry point of this package: the data files that some patterns name.
  *
  * @param paths each file once, in the order of the patterns, and within a pattern by path. A file
  *     that is a pattern itself has that position.
  */
-public record DataFiles(List<Path> paths, List<String> warnings) {
+public record DataFiles(List<DataLocation> paths, List<String> warnings) {
   private static final int MAX_LISTED_PATH_COUNT = 10;
 
   /** The names that jobs and exports give to the output of one task. */
@@ -46,25 +47,27 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
    * @throws GenlockException if a pattern matches no file, or anything that cannot be read as rows
    */
   public static DataFiles findFiles(List<String> patterns) {
-    Map<Path, Path> filesByRealPath = new LinkedHashMap<>();
-    Set<Path> skippedPaths = new LinkedHashSet<>();
-    Set<Path> uncommittedFiles = new LinkedHashSet<>();
-    TableFormats tableFormats = new TableFormats();
-    JobOutputs jobOutputs = new JobOutputs();
+    Map<DataLocation, DataLocation> filesByRealPath = new LinkedHashMap<>();
+    Set<DataLocation> skippedPaths = new LinkedHashSet<>();
+    Set<DataLocation> uncommittedFiles = new LinkedHashSet<>();
+    Markers markers = new Markers();
+    TableFormats tableFormats = new TableFormats(markers);
+    JobOutputs jobOutputs = new JobOutputs(markers);
     for (String pattern : patterns) {
+      DataLocation location = DataLocation.parse(pattern);
       try {
-        for (Path file : FileFinder.findFiles(pattern, skippedPaths, jobOutputs)) {
+        for (DataLocation file : FileFinder.findFiles(location, skippedPaths, jobOutputs)) {
           tableFormats.checkFile(file);
           if (!jobOutputs.isCommitted(file)) {
             uncommittedFiles.add(file);
             continue;
           }
-          if (file.equals(Path.of(pattern))) {
-            filesByRealPath.remove(file.toRealPath());
+          if (file.equals(location)) {
+            filesByRealPath.remove(file.resolveLinks());
           }
-          filesByRealPath.putIfAbsent(file.toRealPath(), file);
+          filesByRealPath.putIfAbsent(file.resolveLinks(), file);
         }
-      } catch (IOException e) {
+      } catch (IOException | UncheckedIOException e) {
         throw invalidArgument(pattern + " cannot be listed: " + e);
       }
     }
@@ -78,7 +81,8 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
     return new DataFiles(List.copyOf(filesByRealPath.values()), List.copyOf(warnings));
   }
 
-  private static void addWarning(List<String> warnings, String description, Set<Path> paths) {
+  private static void addWarning(
+      List<String> warnings, String description, Set<DataLocation> paths) {
     if (!paths.isEmpty()) {
       warnings.add(
           "skipped %d %s: %s"
@@ -92,7 +96,7 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
     FieldMatcher sharedMatcher = new FieldMatcher(fields);
     FieldConverter converter = new FieldConverter(options);
     List<FilePart> parts = new ArrayList<>();
-    for (Path file : paths) {
+    for (DataFile file : database.fetchFiles(paths)) {
       FieldMatcher matcher = sharedMatcher.forFile(file);
       TextFile text = new TextFile(file);
       String name = getUncompressedName(file);
@@ -100,7 +104,7 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
         parts.addAll(new ParquetFile(database, file, matcher, converter).listParts());
       } else if (text.isBlank()) {
         // A task without rows writes an empty file. Elsewhere, one is usually a failed export.
-        if (!isTaskOutput(file)) {
+        if (!isTaskOutput(file.location())) {
           throw invalidArgument(file + " is empty");
         }
       } else if (name.matches(".*\\.(jsonl?|ndjson)")
@@ -117,7 +121,7 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
   }
 
   /** Lists a Parquet file's columns, and refuses any of {@code copiedNames} that DuckDB changes. */
-  public static List<String> listCopyableColumns(Path file, List<String> copiedNames) {
+  public static List<String> listCopyableColumns(DataFile file, List<String> copiedNames) {
     ParquetFooter footer = new ParquetFooter(file);
     List<ParquetFooter.Column> copied =
         footer.getColumns().stream().filter(column -> copiedNames.contains(column.name())).toList();
@@ -129,9 +133,10 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
   /** Returns a value that differs once any of the files has been rewritten or replaced. */
   public List<String> readVersions() {
     List<String> versions = new ArrayList<>();
-    for (Path file : paths) {
+    for (DataLocation file : paths) {
       try {
-        versions.add(Files.readAttributes(file, "fileKey,size,lastModifiedTime").toString());
+        FileEntry entry = file.findEntry();
+        versions.add(entry == null ? "deleted" : entry.version());
       } catch (IOException e) {
         throw invalidArgument(file + " cannot be read: " + e);
       }
@@ -140,22 +145,22 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
   }
 
   /** Returns whether {@link #openRows} reads {@code file} as Parquet. */
-  public static boolean isParquet(Path file) {
+  public static boolean isParquet(DataFile file) {
     String name = getUncompressedName(file);
     return name.endsWith(".parquet")
         || (!isCsvName(name) && new TextFile(file).readStart().startsWith("PAR1"));
   }
 
-  static boolean isTaskOutput(Path file) {
+  static boolean isTaskOutput(DataLocation file) {
     return TASK_OUTPUT_NAME.matcher(getLowerCaseName(file)).matches();
   }
 
-  static String getLowerCaseName(Path file) {
-    return String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+  static String getLowerCaseName(DataLocation file) {
+    return file.getName().toLowerCase(Locale.ROOT);
   }
 
-  private static String getUncompressedName(Path file) {
-    return getLowerCaseName(file).replaceFirst("\\.gz$", "");
+  private static String getUncompressedName(DataFile file) {
+    return getLowerCaseName(file.location()).replaceFirst("\\.gz$", "");
   }
 
   private static boolean isCsvName(String name) {

@@ -2,6 +2,7 @@ package dev.genlock.ingest.file;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.location.DataLocation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,7 @@ public final class DuckDatabase implements AutoCloseable {
 
   private final DuckDBConnection root;
   private final List<File> temporaryFiles = new CopyOnWriteArrayList<>();
+  private final Downloads downloads = new Downloads();
 
   public DuckDatabase() {
     // DuckDB creates this directory when it first spills, and deletes it when it closes.
@@ -158,6 +160,13 @@ public final class DuckDatabase implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the files in order. Each remote one is downloaded once, and {@link #close} deletes it.
+   */
+  public List<DataFile> fetchFiles(List<DataLocation> locations) {
+    return downloads.fetchFiles(locations);
+  }
+
   /** Returns a new file that only this user can read, and that {@link #close} deletes. */
   Path createTemporaryFile() throws IOException {
     Path file = Files.createTempFile("genlock-", ".parquet");
@@ -184,7 +193,7 @@ public final class DuckDatabase implements AutoCloseable {
   }
 
   /** Reports DuckDB's diagnosis of {@code file}, without its advice about SQL options. */
-  static GenlockException createFileError(Path file, SQLException cause) {
+  static GenlockException createFileError(DataFile file, SQLException cause) {
     String diagnosis =
         String.valueOf(cause.getMessage())
             .replaceFirst("(?s)^.*\nError: ", "")
@@ -198,6 +207,7 @@ public final class DuckDatabase implements AutoCloseable {
   @Override
   public void close() {
     temporaryFiles.forEach(File::delete);
+    downloads.close();
     try {
       root.close();
     } catch (SQLException e) {

@@ -4,7 +4,6 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.error.GenlockException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -48,7 +47,7 @@ final class FieldMatcher {
   /**
    * Returns a matcher that does not require the fields that the directories of {@code file} hold.
    */
-  FieldMatcher forFile(Path file) {
+  FieldMatcher forFile(DataFile file) {
     return new FieldMatcher(this, PartitionValues.parsePath(file, this));
   }
 
@@ -61,7 +60,7 @@ final class FieldMatcher {
    * file}.
    */
   @Nullable Object[] convertAbsentColumns(
-      Path file, int[] columnsByField, FieldConverter converter) {
+      DataFile file, int[] columnsByField, FieldConverter converter) {
     @Nullable Object[] values = new Object[fields.size()];
     try {
       for (int field : partitions.textsByField().keySet()) {
@@ -86,7 +85,7 @@ final class FieldMatcher {
   }
 
   /** Returns each field's index in {@code columnNames}, or -1 for a field that may be absent. */
-  int[] matchColumns(Path file, List<String> columnNames) {
+  int[] matchColumns(DataFile file, List<String> columnNames) {
     int[] columns = new int[fields.size()];
     Arrays.fill(columns, -1);
     for (int column = 0; column < columnNames.size(); column++) {
@@ -117,7 +116,7 @@ final class FieldMatcher {
     return missing.stream().filter(Field::isRequired).map(Field::name).toList();
   }
 
-  void checkRequiredFields(Path file, Collection<String> columnNames) {
+  void checkRequiredFields(DataFile file, Collection<String> columnNames) {
     List<String> missingNames = listMissingFields(columnNames);
     if (!missingNames.isEmpty()) {
       throw invalidArgument(

@@ -1,24 +1,25 @@
 package dev.genlock.ingest.file;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
+import dev.genlock.location.LocalLocation;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
-import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
 
 /**
  * Expands one file name, directory or glob, following symbolic links. Each entry that it covers is
@@ -33,107 +34,142 @@ final class FileFinder {
           "_SUCCESS|_(common_)?metadata|\\..*\\.crc|\\.DS_Store|\\._.*|.*_\\$folder\\$|"
               + TransactionMarkers.MARKER_NAME);
 
-  private final List<Path> files = new ArrayList<>();
-  private final Set<Path> skippedPaths;
+  private final List<FileEntry> files = new ArrayList<>();
+  private final Set<DataLocation> skippedPaths;
   private final JobOutputs jobOutputs;
-  private final Set<Path> visitedDirectories = new HashSet<>();
+  private final Set<DataLocation> visitedDirectories = new HashSet<>();
 
-  private FileFinder(Set<Path> skippedPaths, JobOutputs jobOutputs) {
+  private FileFinder(Set<DataLocation> skippedPaths, JobOutputs jobOutputs) {
     this.jobOutputs = jobOutputs;
     this.skippedPaths = skippedPaths;
   }
 
   /** Returns the files in order of their paths, and adds hidden entries to {@code skippedPaths}. */
-  static List<Path> findFiles(String pattern, Set<Path> skippedPaths, JobOutputs jobOutputs) {
+  static List<DataLocation> findFiles(
+      DataLocation pattern, Set<DataLocation> skippedPaths, JobOutputs jobOutputs)
+      throws IOException {
     FileFinder finder = new FileFinder(skippedPaths, jobOutputs);
     try {
-      Path path = Path.of(pattern);
-      if (pattern.isEmpty()) {
-        throw invalidArgument("a file name is empty");
-      } else if (exists(path)) {
-        finder.addPath(path);
+      FileEntry entry = pattern.findEntry();
+      if (entry != null) {
+        finder.addEntry(entry);
       } else {
-        finder.expandGlob(path.isAbsolute() ? path.getRoot() : Path.of(""), path, 0, Set.of());
+        finder.expandWildcards(pattern);
       }
-    } catch (IOException | UncheckedIOException e) {
-      throw invalidArgument(pattern + " cannot be listed: " + e);
-    } catch (InvalidPathException | PatternSyntaxException e) {
+    } catch (PatternSyntaxException e) {
       throw invalidArgument(pattern + " is not a valid file name or glob: " + e.getMessage());
     }
     if (finder.files.isEmpty()) {
       throw invalidArgument(pattern + ": no such file");
     }
-    return finder.files.stream().sorted().toList();
+    return finder.files.stream()
+        .map(FileEntry::location)
+        .sorted(
+            Comparator.comparing(file -> file.toString().getBytes(UTF_8), Arrays::compareUnsigned))
+        .toList();
   }
 
   /** Adds a file, or the files below a directory. */
-  private void addPath(Path path) throws IOException {
-    BasicFileAttributes attributes = readTarget(path);
-    if (attributes.isRegularFile()) {
-      files.add(path);
-    } else if (!attributes.isDirectory()) {
-      throw invalidArgument(path + " is not a regular file; a pipe cannot be read twice");
-    } else if (visitedDirectories.add(path.toRealPath())) {
-      for (Path child : listVisibleChildren(path, _ -> true)) {
-        addPath(child);
+  private void addEntry(FileEntry entry) throws IOException {
+    checkLink(entry);
+    if (entry.kind() == FileEntry.Kind.FILE) {
+      files.add(entry);
+    } else if (!entry.isDirectory()) {
+      throw invalidArgument(
+          entry.location() + " is not a regular file; write a pipe's output to one");
+    } else if (visitedDirectories.add(entry.location().resolveLinks())) {
+      for (FileEntry child : listVisibleChildren(entry.location(), _ -> true)) {
+        addEntry(child);
+      }
+    }
+  }
+
+  /** Starts just above the first wildcard, since credentials often cover only a key prefix. */
+  private void expandWildcards(DataLocation pattern) throws IOException {
+    DataLocation base = pattern.getRoot();
+    List<String> glob = pattern.listNames();
+    while (glob.size() > 1 && !WILDCARD.matcher(glob.getFirst()).find()) {
+      base = base.resolve(glob.getFirst());
+      glob = glob.subList(1, glob.size());
+    }
+    FileEntry entry = base.findEntry();
+    if (entry != null) {
+      expandGlob(entry, glob, Set.of());
+    } else {
+      // An unfinished job may explain why the directory is missing.
+      for (DataLocation parent = base.getParent(); parent != null; parent = parent.getParent()) {
+        jobOutputs.checkJobFinished(parent);
       }
     }
   }
 
   /**
-   * Adds what the names of {@code glob} from {@code index} on match below {@code base}.
+   * Adds what the names in {@code glob} match below {@code base}.
    *
    * @param ancestors the real directories that the current {@code **} has entered
    */
-  private void expandGlob(Path base, Path glob, int index, Set<Path> ancestors) throws IOException {
-    if (index == glob.getNameCount()) {
-      addPath(base);
+  private void expandGlob(FileEntry base, List<String> glob, Set<DataLocation> ancestors)
+      throws IOException {
+    if (glob.isEmpty()) {
+      addEntry(base);
       return;
     }
-    if (!readTarget(base).isDirectory()) {
+    checkLink(base);
+    if (!base.isDirectory()) {
       return;
     }
-    String name = glob.getName(index).toString();
+    DataLocation directory = base.location();
+    String name = glob.getFirst();
+    List<String> remaining = glob.subList(1, glob.size());
     if (name.equals("**")) {
-      Set<Path> entered = new HashSet<>(ancestors);
-      if (entered.add(base.toRealPath())) {
-        expandGlob(base, glob, index + 1, Set.of());
-        for (Path child : listVisibleChildren(base, child -> !Files.isRegularFile(child))) {
-          expandGlob(child, glob, index, entered);
+      Set<DataLocation> entered = new HashSet<>(ancestors);
+      if (entered.add(directory.resolveLinks())) {
+        expandGlob(base, remaining, Set.of());
+        for (FileEntry child :
+            listVisibleChildren(directory, child -> child.kind() != FileEntry.Kind.FILE)) {
+          expandGlob(child, glob, entered);
         }
       }
     } else if (WILDCARD.matcher(name).find()) {
       PathMatcher matcher =
           FileSystems.getDefault().getPathMatcher("glob:" + name.replaceAll("[{}\\\\]", "\\\\$0"));
-      PathMatcher isMatch = child -> matcher.matches(child.getFileName());
-      for (Path child :
-          isHidden(name) ? listChildren(base, isMatch) : listVisibleChildren(base, isMatch)) {
-        expandGlob(child, glob, index + 1, Set.of());
+      Predicate<FileEntry> isMatch = child -> matcher.matches(Path.of(child.getName()));
+      for (FileEntry child :
+          isHidden(name)
+              ? listChildren(directory, isMatch)
+              : listVisibleChildren(directory, isMatch)) {
+        expandGlob(child, remaining, Set.of());
       }
-    } else if (exists(base.resolve(name))) {
-      expandGlob(base.resolve(name), glob, index + 1, Set.of());
     } else {
-      jobOutputs.checkJobFinished(base);
+      FileEntry child = directory.resolve(name).findEntry();
+      if (child != null) {
+        expandGlob(child, remaining, Set.of());
+      } else {
+        jobOutputs.checkJobFinished(directory);
+      }
     }
   }
 
-  private List<Path> listVisibleChildren(Path directory, PathMatcher isMatch) throws IOException {
-    List<Path> visible = new ArrayList<>();
-    for (Path child : listChildren(directory, isMatch)) {
-      String name = child.getFileName().toString();
-      if (MARKER_NAME.matcher(name).matches()) {
+  private List<FileEntry> listVisibleChildren(DataLocation directory, Predicate<FileEntry> isMatch)
+      throws IOException {
+    List<FileEntry> visible = new ArrayList<>();
+    for (FileEntry child : listChildren(directory, isMatch)) {
+      if (MARKER_NAME.matcher(child.getName()).matches()) {
         continue;
       }
-      (isHidden(name) ? skippedPaths : visible).add(child);
+      if (isHidden(child.getName())) {
+        skippedPaths.add(child.location());
+      } else {
+        visible.add(child);
+      }
     }
     return visible;
   }
 
-  private List<Path> listChildren(Path directory, PathMatcher isMatch) throws IOException {
+  private List<FileEntry> listChildren(DataLocation directory, Predicate<FileEntry> isMatch)
+      throws IOException {
     jobOutputs.checkJobFinished(directory);
-    try (Stream<Path> children = Files.list(directory)) {
-      return children.filter(isMatch::matches).sorted().toList();
-    }
+    return directory.listChildren().stream().filter(isMatch).toList();
   }
 
   /** As in Spark, a partition such as {@code _day=1} is not hidden. */
@@ -141,22 +177,12 @@ final class FileFinder {
     return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
   }
 
-  /** Unlike {@link Files#exists}, throws if the answer is unknown. */
-  private static boolean exists(Path path) throws IOException {
-    try {
-      Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-      return true;
-    } catch (NoSuchFileException e) {
-      return false;
-    }
-  }
-
-  private static BasicFileAttributes readTarget(Path path) throws IOException {
-    if (Files.isSymbolicLink(path) && Files.notExists(path)) {
+  private static void checkLink(FileEntry entry) throws IOException {
+    if (entry.kind() == FileEntry.Kind.DANGLING_LINK
+        && entry.location() instanceof LocalLocation(Path link)) {
       throw invalidArgument(
-          "%s is a symbolic link to %s, which does not exist"
-              .formatted(path, Files.readSymbolicLink(path)));
+          "%s is a symbolic link to %s, which does not exist or cannot be reached"
+              .formatted(link, Files.readSymbolicLink(link)));
     }
-    return Files.readAttributes(path, BasicFileAttributes.class);
   }
 }

@@ -2,12 +2,11 @@ package dev.genlock.ingest.file;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import java.nio.file.Path;
 import java.util.Collection;
 
 /** Consecutive rows of one file. Different parts may be read at once, and each repeatedly. */
 interface FilePart {
-  Path getPath();
+  DataFile getPath();
 
   /** Returns the row count that the file itself records, or {@link FileRows#UNKNOWN_ROW_COUNT}. */
   default long getDeclaredRowCount() {

@@ -2,7 +2,6 @@ package dev.genlock.ingest.file;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -106,7 +105,7 @@ public final class FileRows {
     Set<Set<String>> taskColumnSets = new HashSet<>();
     for (int index = 0; index < parts.size(); index++) {
       allColumns.addAll(columnsByPart.get(index));
-      if (DataFiles.isTaskOutput(parts.get(index).getPath())) {
+      if (DataFiles.isTaskOutput(parts.get(index).getPath().location())) {
         taskColumnSets.add(Set.copyOf(columnsByPart.get(index)));
       }
     }
@@ -123,13 +122,13 @@ public final class FileRows {
       }
     }
     for (int index = 0; index < parts.size(); index++) {
-      Path file = parts.get(index).getPath();
+      DataFile file = parts.get(index).getPath();
       Collection<String> columns = columnsByPart.get(index);
       FieldMatcher fileMatcher = matcher.forFile(file);
       for (String missingName : fileMatcher.listMissingFields(columns)) {
         Set<String> knownColumns = unmatchedColumnsByField.get(missingName);
         boolean omitted =
-            DataFiles.isTaskOutput(file)
+            DataFiles.isTaskOutput(file.location())
                 && knownColumns != null
                 && knownColumns.containsAll(matcher.listUnmatchedColumns(columns));
         // Only a JSON file without rows has no columns.

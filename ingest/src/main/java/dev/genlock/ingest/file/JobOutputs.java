@@ -2,17 +2,15 @@ package dev.genlock.ingest.file;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.Arrays;
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Refuses the output of an unfinished job, and identifies the files that no job has committed. */
 final class JobOutputs {
@@ -23,13 +21,19 @@ final class JobOutputs {
               + "|\\.emrfs_staging_.*");
 
   /** Has an entry for each directory that {@link #checkJobFinished} has passed. */
-  private final Map<Path, TransactionMarkers> markersByDirectory = new HashMap<>();
+  private final Map<DataLocation, TransactionMarkers> transactionsByDirectory = new HashMap<>();
+
+  private final Markers markers;
+
+  JobOutputs(Markers markers) {
+    this.markers = markers;
+  }
 
   /**
    * Returns whether {@code file} is part of a job's result, or of no job. The directories above a
    * task's output are checked too, since a glob or a shell can name it directly.
    */
-  boolean isCommitted(Path file) throws IOException {
+  boolean isCommitted(DataLocation file) throws IOException {
     if (file.toString().endsWith("._COPYING_")) {
       throw invalidArgument(
           file + " is a copy that Hadoop has not finished; wait for it, or copy the file again");
@@ -37,8 +41,8 @@ final class JobOutputs {
     if (!DataFiles.isTaskOutput(file)) {
       return true;
     }
-    Path realFile = file.toRealPath();
-    for (Path directory = realFile.getParent();
+    DataLocation realFile = file.resolveLinks();
+    for (DataLocation directory = realFile.getParent();
         directory != null;
         directory = directory.getParent()) {
       if (isStaging(directory)) {
@@ -47,55 +51,53 @@ final class JobOutputs {
       }
       checkJobFinished(directory);
     }
-    TransactionMarkers markers = markersByDirectory.get(realFile.getParent());
-    return markers == null || markers.isCommitted(String.valueOf(realFile.getFileName()));
+    TransactionMarkers transactions = transactionsByDirectory.get(realFile.getParent());
+    return transactions == null || transactions.isCommitted(realFile.getName());
   }
 
   /**
    * A committer moves each task's files out of its staging directory, and then may mark success. A
    * job that appends, or overwrites partitions, leaves the previous job's mark until then.
    */
-  void checkJobFinished(Path directory) throws IOException {
-    if (markersByDirectory.containsKey(directory) || !Files.isReadable(directory)) {
+  void checkJobFinished(DataLocation directory) throws IOException {
+    if (transactionsByDirectory.containsKey(directory)) {
       return;
     }
-    Path success = directory.resolve("_SUCCESS");
-    try (DirectoryStream<Path> children =
-        Files.newDirectoryStream(directory, JobOutputs::isStaging)) {
-      for (Path staging : children) {
-        if (!Files.exists(success) || hasPathSince(staging, Files.getLastModifiedTime(success))) {
-          throw invalidArgument(
-              ("%1$s has %2$s but no later _SUCCESS, so the job that writes it has not finished; wait"
-                      + " for it or run it again, or delete %2$s if the files are complete")
-                  .formatted(directory, staging.getFileName()));
-        }
+    FileEntry success = markers.findChild(directory, "_SUCCESS");
+    for (FileEntry entry : markers.listChildren(directory)) {
+      if (isStaging(entry.location())
+          && (success == null || hasPathSince(entry, success.lastModified()))) {
+        throw invalidArgument(
+            ("%1$s has %2$s but no later _SUCCESS, so the job that writes it has not finished; wait"
+                    + " for it or run it again, or delete %2$s if the files are complete")
+                .formatted(directory, entry.getName()));
       }
     }
-    TransactionMarkers markers = new TransactionMarkers(directory);
-    markers.checkFinished();
-    markersByDirectory.put(directory, markers);
+    TransactionMarkers transactions =
+        new TransactionMarkers(directory, markers.listChildren(directory));
+    transactions.checkFinished();
+    transactionsByDirectory.put(directory, transactions);
   }
 
-  private static boolean isStaging(Path path) {
-    return STAGING_NAME.matcher(String.valueOf(path.getFileName())).matches();
+  private static boolean isStaging(DataLocation path) {
+    return STAGING_NAME.matcher(path.getName()).matches();
   }
 
   /**
    * A job that has only just begun has an empty directory and no file yet. So may a finished one,
    * whose last move can have the time of its mark.
    */
-  private static boolean hasPathSince(Path directory, FileTime time) throws IOException {
-    try (Stream<Path> newerPaths =
-        Files.find(
-            directory,
-            Integer.MAX_VALUE,
-            (path, attributes) -> {
-              int order = attributes.lastModifiedTime().compareTo(time);
-              return attributes.isDirectory()
-                  ? order > 0 && Arrays.equals(path.toFile().list(), new String[0])
-                  : order >= 0;
-            })) {
-      return newerPaths.findAny().isPresent();
+  private static boolean hasPathSince(FileEntry entry, Instant time) throws IOException {
+    if (!entry.isDirectory()) {
+      return !entry.lastModified().isBefore(time);
     }
+    List<FileEntry> children = entry.location().listChildren();
+    for (FileEntry child : children) {
+      if (hasPathSince(child, time)) {
+        return true;
+      }
+    }
+    FileEntry current = children.isEmpty() ? entry.location().findEntry() : null;
+    return current != null && current.lastModified().isAfter(time);
   }
 }

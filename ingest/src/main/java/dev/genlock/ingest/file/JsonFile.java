@@ -6,7 +6,6 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -35,7 +34,7 @@ record JsonFile(TextFile file, FieldMatcher matcher, FieldConverter converter) i
           .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   @Override
-  public Path getPath() {
+  public DataFile getPath() {
     return file.path();
   }
 

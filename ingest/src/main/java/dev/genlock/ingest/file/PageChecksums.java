@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
@@ -20,8 +19,8 @@ import org.apache.parquet.format.Util;
 final class PageChecksums {
   private PageChecksums() {}
 
-  static void verifyChunks(Path path, List<ColumnMetaData> chunks) {
-    try (FileChannel channel = FileChannel.open(path)) {
+  static void verifyChunks(DataFile path, List<ColumnMetaData> chunks) {
+    try (FileChannel channel = FileChannel.open(path.localPath())) {
       for (ColumnMetaData chunk : chunks) {
         if (!isChunkIntact(channel, chunk)) {
           throw invalidArgument(

@@ -6,7 +6,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.ParquetFooter.Column;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.SQLException;
@@ -27,7 +26,7 @@ final class ParquetFile {
   private static final String ROW_NUMBER_COLUMN = "file_row_number";
 
   private final DuckDatabase database;
-  private final Path path;
+  private final DataFile path;
   private final List<Field> fields;
   private final FieldConverter converter;
   private final List<Long> groupSizes;
@@ -38,7 +37,8 @@ final class ParquetFile {
   private final StringJoiner selectList = new StringJoiner(", ");
   private final List<UnaryOperator<Object>> scalarDecoders = new ArrayList<>();
 
-  ParquetFile(DuckDatabase database, Path path, FieldMatcher matcher, FieldConverter converter) {
+  ParquetFile(
+      DuckDatabase database, DataFile path, FieldMatcher matcher, FieldConverter converter) {
     this.database = database;
     this.path = path;
     this.converter = converter;
@@ -185,7 +185,7 @@ final class ParquetFile {
     }
 
     @Override
-    public Path getPath() {
+    public DataFile getPath() {
       return path;
     }
 

@@ -68,12 +68,12 @@ final class ParquetFooter {
     }
   }
 
-  private final Path path;
+  private final DataFile path;
   private final FileMetaData metadata;
   private final List<Column> columns = new ArrayList<>();
   private final Set<String> durationNames = new HashSet<>();
 
-  ParquetFooter(Path path) {
+  ParquetFooter(DataFile path) {
     this.path = path;
     try {
       metadata = readMetadata(path);
@@ -164,7 +164,7 @@ final class ParquetFooter {
       }
     }
     if (edited.getSchema().equals(metadata.getSchema())) {
-      return path;
+      return path.localPath();
     }
     try {
       ByteArrayOutputStream footer = new ByteArrayOutputStream();
@@ -175,7 +175,7 @@ final class ParquetFooter {
       footer.write(MAGIC.getBytes(US_ASCII));
       Path copy = database.createTemporaryFile();
       try (var output = Files.newOutputStream(copy)) {
-        Files.copy(path, output);
+        Files.copy(path.localPath(), output);
         footer.writeTo(output);
       }
       return copy;
@@ -260,8 +260,8 @@ final class ParquetFooter {
             .anyMatch(index -> isArrowDuration(field.children(index)));
   }
 
-  private static FileMetaData readMetadata(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
+  private static FileMetaData readMetadata(DataFile path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path.localPath())) {
       long trailerOffset = Math.max(0, channel.size() - TRAILER_BYTES);
       byte[] trailer = Channels.newInputStream(channel.position(trailerOffset)).readAllBytes();
       if (trailer.length != TRAILER_BYTES || !new String(trailer, US_ASCII).endsWith(MAGIC)) {

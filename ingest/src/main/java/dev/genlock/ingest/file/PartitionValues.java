@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.error.GenlockException;
 import java.net.URLDecoder;
-import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,11 +21,11 @@ record PartitionValues(Map<Integer, String> textsByField) {
   private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})+");
 
-  static PartitionValues parsePath(Path file, FieldMatcher matcher) {
+  static PartitionValues parsePath(DataFile file, FieldMatcher matcher) {
     Map<Integer, String> textsByField = new HashMap<>();
-    Path path = file.toAbsolutePath().normalize();
-    for (int index = 0; index < path.getNameCount() - 1; index++) {
-      String[] partition = path.getName(index).toString().split("=", 2);
+    List<String> names = file.location().toAbsolute().listNames();
+    for (int index = 0; index < names.size() - 1; index++) {
+      String[] partition = names.get(index).split("=", 2);
       int field = partition.length == 2 ? matcher.findField(unescapeText(partition[0])) : -1;
       if (field >= 0) {
         textsByField.put(field, unescapeText(partition[1]));

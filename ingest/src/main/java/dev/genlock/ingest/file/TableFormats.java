@@ -2,13 +2,13 @@ package dev.genlock.ingest.file;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +21,27 @@ final class TableFormats {
       Map.of(
           "_delta_log", "a Delta Lake table",
           ".hoodie", "an Apache Hudi table",
-          "snapshot/LATEST", "an Apache Paimon table",
           "_spark_metadata", "a Spark Structured Streaming sink");
 
   private static final Pattern HIVE_TRANSACTION_NAME =
       Pattern.compile("(base|(delete_)?delta_\\d{7})_\\d{7}(_\\d{4})?(_v\\d+)?");
 
-  private final Set<Path> checkedDirectories = new HashSet<>();
+  private static final Pattern ICEBERG_METADATA_NAME =
+      Pattern.compile("v?\\d.*\\.metadata\\.json(\\.gz)?");
+
+  private final Set<DataLocation> checkedDirectories = new HashSet<>();
+  private final Markers markers;
+
+  TableFormats(Markers markers) {
+    this.markers = markers;
+  }
 
   /** Checks every directory above {@code file}, since a glob or a shell can name it directly. */
-  void checkFile(Path file) throws IOException {
+  void checkFile(DataLocation file) throws IOException {
     if (DataFiles.getLowerCaseName(file).matches("ducklake-.*\\.parquet")) {
       throw createError(file, "a DuckLake table");
     }
-    for (Path directory = file.toRealPath().getParent();
+    for (DataLocation directory = file.resolveLinks().getParent();
         directory != null && checkedDirectories.add(directory);
         directory = directory.getParent()) {
       String format = findFormat(directory);
@@ -44,26 +51,33 @@ final class TableFormats {
     }
   }
 
-  private static @Nullable String findFormat(Path directory) throws IOException {
+  private @Nullable String findFormat(DataLocation directory) throws IOException {
     for (Map.Entry<String, String> format : FORMATS_BY_MARKER.entrySet()) {
-      if (Files.exists(directory.resolve(format.getKey()))) {
+      if (markers.findChild(directory, format.getKey()) != null) {
         return "%s (%s)".formatted(format.getValue(), format.getKey());
       }
     }
     if (HIVE_TRANSACTION_NAME.matcher(DataFiles.getLowerCaseName(directory)).matches()) {
       return "a transactional Apache Hive table";
     }
-    Path metadata = directory.resolve("metadata");
-    if (!Files.isDirectory(metadata) || !Files.isReadable(metadata)) {
-      return null;
+    if (hasChild(directory, "snapshot", "LATEST"::equals)) {
+      return "an Apache Paimon table (snapshot/LATEST)";
     }
-    try (DirectoryStream<Path> versions =
-        Files.newDirectoryStream(metadata, "{v,}[0-9]*.metadata.json{,.gz}")) {
-      return versions.iterator().hasNext() ? "an Apache Iceberg table" : null;
-    }
+    return hasChild(directory, "metadata", ICEBERG_METADATA_NAME.asMatchPredicate())
+        ? "an Apache Iceberg table"
+        : null;
   }
 
-  private static RuntimeException createError(Path file, String table) {
+  private boolean hasChild(
+      DataLocation directory, String subdirectoryName, Predicate<String> isMatch)
+      throws IOException {
+    return markers.findChild(directory, subdirectoryName) != null
+        && markers.listChildren(directory.resolve(subdirectoryName)).stream()
+            .map(FileEntry::getName)
+            .anyMatch(isMatch);
+  }
+
+  private static RuntimeException createError(DataLocation file, String table) {
     return invalidArgument(
         ("%s belongs to %s, whose files also hold deleted and superseded rows; export the table's"
                 + " current rows to another directory")

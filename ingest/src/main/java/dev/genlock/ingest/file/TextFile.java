@@ -14,12 +14,11 @@ import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** The characters of a UTF-8 file, which may be gzipped and may have a byte order mark. */
-record TextFile(Path path) {
+record TextFile(DataFile path) {
   private static final int MAX_START_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -74,10 +73,11 @@ record TextFile(Path path) {
   }
 
   private InputStream openStream() throws IOException {
-    InputStream input = new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES);
+    InputStream input =
+        new BufferedInputStream(Files.newInputStream(path.localPath()), BUFFER_BYTES);
     try {
       // The JDK's GZIPInputStream takes a damaged header of a later member for the file's end.
-      boolean compressed = DataFiles.getLowerCaseName(path).endsWith(".gz");
+      boolean compressed = DataFiles.getLowerCaseName(path.location()).endsWith(".gz");
       return BOMInputStream.builder()
           .setInputStream(compressed ? new GzipCompressorInputStream(input, true) : input)
           .get();

@@ -5,10 +5,9 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,33 +30,30 @@ final class TransactionMarkers {
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Commit(@Nullable List<String> added, @Nullable List<String> removed) {}
 
-  private final Path directory;
+  private final DataLocation directory;
   private final Map<String, Instant> startTimesById = new HashMap<>();
   private final Map<String, Set<String>> addedNamesById = new HashMap<>();
   private final Set<String> removedNames = new HashSet<>();
   private Instant lastCommitTime = Instant.MIN;
 
-  TransactionMarkers(Path directory) throws IOException {
+  TransactionMarkers(DataLocation directory, List<FileEntry> children) throws IOException {
     this.directory = directory;
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory, "_*")) {
-      for (Path child : children) {
-        Matcher marker = MARKER_NAME.matcher(child.getFileName().toString());
-        if (marker.matches()) {
-          Instant time = Files.getLastModifiedTime(child).toInstant();
-          if (marker.group(1).equals("started")) {
-            startTimesById.put(marker.group(2), time);
-          } else {
-            readCommit(child, marker.group(2), time);
-          }
+    for (FileEntry child : children) {
+      Matcher marker = MARKER_NAME.matcher(child.getName());
+      if (marker.matches()) {
+        if (marker.group(1).equals("started")) {
+          startTimesById.put(marker.group(2), child.lastModified());
+        } else {
+          readCommit(child.location(), marker.group(2), child.lastModified());
         }
       }
     }
   }
 
-  private void readCommit(Path marker, String id, Instant time) throws IOException {
+  private void readCommit(DataLocation marker, String id, Instant time) throws IOException {
     Commit commit;
     try {
-      commit = JsonCodec.readData(Files.readAllBytes(marker), Commit.class);
+      commit = JsonCodec.readData(marker.readBytes(), Commit.class);
     } catch (GenlockException e) {
       throw e.withContext(marker.toString());
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.ingest.file.DataFile;
 import dev.genlock.ingest.file.DataFiles;
+import dev.genlock.location.DataLocation;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -130,7 +132,10 @@ class ParquetLoadTest extends LoadFixture {
     assertThat(typed.formatRows())
         .containsExactly(
             "1|2020-01-01T00:00:00Z|1677-09-21T00:12:43.145224Z|2262-04-11T23:47:16.854775Z");
-    assertThatThrownBy(() -> DataFiles.listCopyableColumns(file, List.of("low", "high")))
+    assertThatThrownBy(
+            () ->
+                DataFiles.listCopyableColumns(
+                    new DataFile(DataLocation.of(file), file), List.of("low", "high")))
         .hasMessageContainingAll("high", "microseconds");
   }
 

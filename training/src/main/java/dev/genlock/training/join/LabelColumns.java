@@ -2,12 +2,12 @@ package dev.genlock.training.join;
 
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.ingest.file.DataFile;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.FileRows;
 import dev.genlock.ingest.file.UntypedValue;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ final class LabelColumns {
   static Selection createSelection(
       DuckDatabase database, EntityRows entities, TrainingSetRequest request, List<String> warnings)
       throws SQLException {
-    List<Path> files = entities.getFiles().paths();
+    List<DataFile> files = database.fetchFiles(entities.getFiles().paths());
     Selection selection =
         files.stream().allMatch(DataFiles::isParquet)
             ? new ParquetLabels(database).writeTable(TABLE, files, entities.getOtherColumns())

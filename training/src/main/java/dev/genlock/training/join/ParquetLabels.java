@@ -4,9 +4,9 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.util.stream.Collectors.joining;
 
+import dev.genlock.ingest.file.DataFile;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ import java.util.StringJoiner;
  * gets one of those types that holds every value, which DuckDB's own common type need not.
  */
 final class ParquetLabels {
-  private record FileColumn(Path file, String identifier, String type) {}
+  private record FileColumn(DataFile file, String identifier, String type) {}
 
   private final DuckDatabase database;
   private final Set<FileColumn> nullColumns = new HashSet<>();
@@ -33,11 +33,11 @@ final class ParquetLabels {
     this.database = database;
   }
 
-  Selection writeTable(String table, List<Path> files, List<String> names) throws SQLException {
+  Selection writeTable(String table, List<DataFile> files, List<String> names) throws SQLException {
     // Casts between zoned and unzoned times use this zone.
     database.executeStatement("SET GLOBAL TimeZone = 'UTC'");
-    Map<Path, Map<String, FileColumn>> columnsByFile = new LinkedHashMap<>();
-    for (Path file : files) {
+    Map<DataFile, Map<String, FileColumn>> columnsByFile = new LinkedHashMap<>();
+    for (DataFile file : files) {
       columnsByFile.put(file, describeFile(file, names));
     }
     List<Selection.Column> selected = new ArrayList<>();
@@ -53,7 +53,7 @@ final class ParquetLabels {
     }
     database.executeStatement(
         "CREATE TABLE %s AS SELECT %s LIMIT 0".formatted(table, declarations));
-    for (Map.Entry<Path, Map<String, FileColumn>> file : columnsByFile.entrySet()) {
+    for (Map.Entry<DataFile, Map<String, FileColumn>> file : columnsByFile.entrySet()) {
       String selectList =
           names.stream()
               .map(file.getValue()::get)
@@ -69,7 +69,7 @@ final class ParquetLabels {
   }
 
   /** Matches columns by index, because DuckDB renames some. */
-  private Map<String, FileColumn> describeFile(Path file, List<String> copiedNames)
+  private Map<String, FileColumn> describeFile(DataFile file, List<String> copiedNames)
       throws SQLException {
     Iterator<String> names = DataFiles.listCopyableColumns(file, copiedNames).iterator();
     Map<String, FileColumn> columns = new HashMap<>();
@@ -88,7 +88,7 @@ final class ParquetLabels {
       return columns.getFirst().type();
     }
     List<FileColumn> nonNullColumns = new ArrayList<>();
-    Map<String, Path> filesByType = new LinkedHashMap<>();
+    Map<String, DataFile> filesByType = new LinkedHashMap<>();
     for (FileColumn column : columns) {
       if (hasRow(column, column.identifier() + " IS NOT NULL")) {
         nonNullColumns.add(column);
@@ -148,7 +148,8 @@ final class ParquetLabels {
     return found[0];
   }
 
-  private static String formatScan(Path file) {
-    return "read_parquet(%s, hive_partitioning = false)".formatted(DuckDatabase.quotePath(file));
+  private static String formatScan(DataFile file) {
+    return "read_parquet(%s, hive_partitioning = false)"
+        .formatted(DuckDatabase.quotePath(file.localPath()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.genlock.training.join;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.SourceDefinition;
@@ -17,6 +16,9 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.SourceFields;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
+import dev.genlock.location.LocalLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,7 +36,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -154,19 +155,30 @@ public final class TrainingSetBuilder {
   private void checkOutputs(List<SourceUse> sources) throws IOException {
     List<String> patterns = new ArrayList<>(List.of(request.entityPattern()));
     sources.forEach(source -> patterns.addAll(source.history().listAllPatterns()));
-    List<Path> usedFiles = new ArrayList<>(DataFiles.findFiles(patterns).paths());
-    for (Path output : List.of(request.outputFile(), request.manifestFile())) {
-      if (Files.isDirectory(output) || !Files.isDirectory(output.resolveSibling("."))) {
+    List<DataLocation> usedFiles = new ArrayList<>(DataFiles.findFiles(patterns).paths());
+    for (DataLocation output : List.of(request.outputFile(), request.manifestFile())) {
+      FileEntry entry = output.findEntry();
+      if ((entry != null && entry.isDirectory())
+          || (output instanceof LocalLocation(Path path)
+              && !Files.isDirectory(path.resolveSibling(".")))) {
         throw invalidArgument("output " + output + " is not a file in an existing directory");
       }
-      for (Path used : usedFiles) {
-        boolean bothExist = Files.exists(output) && Files.exists(used);
-        if (output.equals(used) || (bothExist && Files.isSameFile(output, used))) {
+      for (DataLocation used : usedFiles) {
+        if (isSameFile(output, used)) {
           throw invalidArgument("output " + output + " would overwrite an input or another output");
         }
       }
       usedFiles.add(output);
     }
+  }
+
+  private static boolean isSameFile(DataLocation first, DataLocation second) throws IOException {
+    return first.equals(second)
+        || (first instanceof LocalLocation(Path firstPath)
+            && second instanceof LocalLocation(Path secondPath)
+            && Files.exists(firstPath)
+            && Files.exists(secondPath)
+            && Files.isSameFile(firstPath, secondPath));
   }
 
   private ViewColumns getView(ManifestFeature feature) {
@@ -345,9 +357,17 @@ public final class TrainingSetBuilder {
             DuckDatabase.quoteText(manifest.id()));
   }
 
-  private void writeOutputs(String query, int expectedRowCount) throws SQLException, IOException {
-    Path temporaryFile =
-        request.outputFile().toAbsolutePath().resolveSibling(".genlock-" + UUID.randomUUID());
+  private void writeOutputs(String query, int expectedRowCount) throws IOException {
+    request
+        .outputFile()
+        .writeFile(
+            file -> {
+              copyRows(query, expectedRowCount, file);
+              request.manifestFile().writeFile(manifest::write);
+            });
+  }
+
+  private void copyRows(String query, int expectedRowCount, Path temporaryFile) {
     try (DuckDBConnection connection = database.openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute("SET TimeZone = 'UTC'");
@@ -361,10 +381,8 @@ public final class TrainingSetBuilder {
       if (rowCount != expectedRowCount) {
         throw invalidArgument(request.entityPattern() + " changed while it was read");
       }
-      manifest.write(request.manifestFile());
-      Files.move(temporaryFile, request.outputFile(), ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
+    } catch (SQLException e) {
+      throw DuckDatabase.createInternalError(e);
     }
   }
 }

@@ -3,7 +3,7 @@ package dev.genlock.training.join;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.ingest.file.FileOptions;
-import java.nio.file.Path;
+import dev.genlock.location.DataLocation;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -23,8 +23,8 @@ public record TrainingSetRequest(
     String timeColumn,
     Map<GenerationName, History> histories,
     FileOptions fileOptions,
-    Path outputFile,
-    Path manifestFile) {
+    DataLocation outputFile,
+    DataLocation manifestFile) {
   /**
    * The files with all past rows of one source generation.
    *

@@ -17,6 +17,7 @@ import dev.genlock.core.manifest.ManifestBuilder;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.FileOptions;
+import dev.genlock.location.DataLocation;
 import dev.genlock.transform.ViewChecker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -228,8 +229,8 @@ class AggregateJoinTest {
                 new TrainingSetRequest.History(
                     List.of(historyFile.toString()), List.of(), List.of(), null, completeSince)),
             FileOptions.DEFAULT,
-            output,
-            directory.resolve("output.json")));
+            DataLocation.of(output),
+            DataLocation.of(directory.resolve("output.json"))));
     String columns =
         manifest.features().stream()
             .map(feature -> "coalesce(\"%1$s\"::VARCHAR, \"%1$s:status\")".formatted(feature))

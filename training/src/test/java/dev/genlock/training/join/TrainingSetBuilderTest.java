@@ -15,6 +15,8 @@ import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.FileOptions;
+import dev.genlock.location.DataLocation;
+import dev.genlock.testing.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -445,6 +447,37 @@ class TrainingSetBuilderTest {
         createRequest(Files.writeString(directory.resolve(entityFileName), entities)));
   }
 
+  @Test
+  void inputsAndOutputsMayBeInS3() throws IOException {
+    DataLocation bucket = DataLocation.parse(S3Server.getInstance().createBucket());
+    outputFileName = "output.csv";
+    TrainingSetRequest local =
+        createRequest(
+            Files.writeString(
+                directory.resolve("labels.csv"), "id,event_time,label\n1,2020-01-01 11:00,7\n"));
+    TrainingSetBuilder.build(local);
+    for (String name : List.of("labels.csv", "history.csv")) {
+      bucket.resolve(name).writeBytes(Files.readAllBytes(directory.resolve(name)));
+    }
+
+    TrainingSetBuilder.build(
+        new TrainingSetRequest(
+            local.manifest(),
+            bucket + "/labels.csv",
+            local.timeColumn(),
+            Map.of(
+                new GenerationName("stats", 1),
+                new TrainingSetRequest.History(List.of(bucket + "/hist*"), List.of(), null)),
+            FileOptions.DEFAULT,
+            bucket.resolve("out/output.csv"),
+            bucket.resolve("out/output.json")));
+
+    assertThat(bucket.resolve("out/output.csv").readBytes())
+        .isEqualTo(local.outputFile().readBytes());
+    assertThat(bucket.resolve("out/output.json").readBytes())
+        .isEqualTo(local.manifestFile().readBytes());
+  }
+
   private TrainingSetRequest createRequest(Path entityPattern) throws IOException {
     Files.writeString(directory.resolve("history.csv"), history);
     return new TrainingSetRequest(
@@ -456,8 +489,8 @@ class TrainingSetBuilderTest {
             new TrainingSetRequest.History(
                 List.of(directory.resolve(historyPattern).toString()), snapshots, null)),
         FileOptions.DEFAULT,
-        directory.resolve(outputFileName),
-        directory.resolve("output.json"));
+        DataLocation.of(directory.resolve(outputFileName)),
+        DataLocation.of(directory.resolve("output.json")));
   }
 
   private List<String> queryOutput(String selectList) throws SQLException {
