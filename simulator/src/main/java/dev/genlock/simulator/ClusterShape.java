@@ -115,7 +115,7 @@ record ClusterShape(
         hasRelays
             ? new FrameBudget(budget.framesPerSecond(), 0, 25_000_000L << random.nextInt(4))
             : budget,
-        drawVisibility(random),
+        drawVisibility(random).withMaxFanOut(1 << Math.floorMod(seed, 3)),
         Math.max(0, new SplittableRandom(seed).nextInt(-1, 4)));
   }
 

@@ -274,8 +274,8 @@ final class SimulatedStoreServer implements Server {
     setFrameBudget.accept(budget);
   }
 
-  double getCount(String counterName) {
-    return meters.counter(counterName).count();
+  double getCount(String counterName, String... tags) {
+    return meters.counter(counterName, tags).count();
   }
 
   /** Returns the newest image whose layout the node has waited to be saved. */

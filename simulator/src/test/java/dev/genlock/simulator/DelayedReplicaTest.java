@@ -2,37 +2,16 @@ package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.client.FeatureReader;
-import dev.genlock.core.image.CacheMode;
-import dev.genlock.core.image.Keyspace;
-import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminRequest;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The nodes 1 to 3 vote, and the nodes 4 to 6 hold delayed replicas. Times are simulated. */
-class DelayedReplicaTest extends SourceClusterFixture {
-  private static final int WRITTEN_KEY_COUNT = KEY_COUNT / 2;
-  private static final long DOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private final List<CompletableFuture<Long>> writeMillis = new ArrayList<>();
-  private final List<CompletableFuture<Long>> readMillis = new ArrayList<>();
-  private FeatureReader reader;
-
+class DelayedReplicaTest extends DelayedClusterFixture {
   @BeforeEach
-  void startDelayedCluster() {
-    startCluster(6);
-    callAdmin(new AdminRequest.PinKeyspace(1, new Keyspace.Pin(null, CacheMode.DELAYED)));
-    runUntil(() -> hasDelayedReaders(3));
-    reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
-    // Until the first reply announces the rounds, the client sends more messages than may be open.
-    offerLoad(1500, 0);
-    writeMillis.clear();
+  void startSixStores() {
+    startDelayedCluster(6, 3);
   }
 
   @Test
@@ -124,31 +103,5 @@ class DelayedReplicaTest extends SourceClusterFixture {
       assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).getValue(0))
           .isEqualTo(key < WRITTEN_KEY_COUNT ? "new" : "value");
     }
-  }
-
-  private boolean hasDelayedReaders(int count) {
-    return cluster.getImage().keyspaces().get(1).reshard() == null
-        && cluster.getImage().rosters().values().stream().allMatch(Roster::isDelayed)
-        && cluster.getImage().rosters().values().stream()
-            .allMatch(roster -> roster.listDelayedReaders().size() == count);
-  }
-
-  /** Keeps writing the first half of the keys, and reads the keys from {@code firstReadKey} on. */
-  private void offerLoad(int millis, int firstReadKey) {
-    for (int step = 0; step < millis / 20; step++) {
-      writeMillis.add(measure(writer.writeAsync(createRows(0, WRITTEN_KEY_COUNT, "value"))));
-      int key = firstReadKey + step % (KEY_COUNT - firstReadKey);
-      readMillis.add(measure(reader.getVectorsAsync(List.of(Map.of("id", key)))));
-      runForMillis(20);
-    }
-  }
-
-  private CompletableFuture<Long> measure(CompletableFuture<?> call) {
-    long startNanos = scheduler.getNowNanos();
-    return call.thenApply(_ -> (scheduler.getNowNanos() - startNanos) / 1_000_000);
-  }
-
-  private long awaitMaximum(List<CompletableFuture<Long>> durations) {
-    return durations.stream().mapToLong(this::awaitResult).max().orElseThrow();
   }
 }

@@ -56,6 +56,7 @@ class SimulationTest {
             "store.commit.queries",
             "store.relay.forwarded.messages",
             "store.relay.bypasses",
+            "store.forwarded.bytes",
             "store.witnessed.reads",
             "store.unconfirmed.decisions",
             "store.refusals.LEASE_EXPIRED",

@@ -2,7 +2,8 @@ package dev.genlock.store.replication;
 
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.ReferenceInterval;
-import dev.genlock.store.replication.PeerMessage.TimedEntry;
+import dev.genlock.store.replication.PeerMessage.Publication;
+import dev.genlock.store.replication.PeerMessage.VisibilityBounds;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ReadSchedule;
@@ -10,7 +11,6 @@ import dev.genlock.store.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +44,20 @@ final class DelayedEntries {
 
   /** Entries with the same visibility time, which is on {@code clock}. */
   private record Batch(
-      TimedEntry last, PendingKeys keys, ReferenceInterval clock, long closedNanos) {
+      long lastIndex,
+      VisibilityBounds bounds,
+      PendingKeys keys,
+      ReferenceInterval clock,
+      long closedNanos) {
     long getEarliestNanos() {
-      Long earliestNanos = last.earliestNanos();
+      Long earliestNanos = bounds.earliestNanos();
       return earliestNanos == null || !clock.isBounded()
           ? closedNanos
           : DelayTimes.getLater(closedNanos, clock.getEarliestArrivalNanos(earliestNanos));
     }
 
     long getDueNanos() {
-      return clock.getLatestArrivalNanos(last.latestNanos());
+      return clock.getLatestArrivalNanos(bounds.latestNanos());
     }
   }
 
@@ -91,22 +95,25 @@ final class DelayedEntries {
     readyIndex = Math.min(readyIndex, log.getLastIndex());
   }
 
-  /** Adds those of the consecutive {@code entries} that the log lacks. */
-  void addEntries(List<TimedEntry> entries, ReferenceInterval clock) {
-    List<LogEntry> batch = new ArrayList<>();
-    for (int index = 0; index < entries.size(); index++) {
-      TimedEntry timed = entries.get(index);
-      if (timed.entry().getIndex() != log.getLastIndex() + 1) {
-        continue;
-      }
-      log.append(timed.entry());
-      batch.add(timed.entry());
-      TimedEntry next = index + 1 < entries.size() ? entries.get(index + 1) : null;
-      if (next == null
-          || next.latestNanos() != timed.latestNanos()
-          || !Objects.equals(next.earliestNanos(), timed.earliestNanos())) {
-        batches.add(new Batch(timed, PendingKeys.collect(batch), clock, closedNanos));
-        batch.clear();
+  /** Adds those of the consecutive {@code entries} that the log lacks and that have bounds. */
+  void addEntries(List<LogEntry> entries, Publication publication, ReferenceInterval clock) {
+    List<LogEntry> missing =
+        entries.stream()
+            .filter(entry -> entry.getIndex() > log.getLastIndex())
+            .filter(entry -> entry.getIndex() <= publication.getLastIndex())
+            .toList();
+    if (missing.isEmpty() || missing.getFirst().getIndex() != log.getLastIndex() + 1) {
+      return;
+    }
+    int offset = (int) (log.getLastIndex() - publication.poll().heldIndex());
+    List<VisibilityBounds> bounds = publication.bounds().subList(offset, offset + missing.size());
+    int batchStart = 0;
+    for (int index = 0; index < missing.size(); index++) {
+      log.append(missing.get(index));
+      if (index + 1 == missing.size() || !bounds.get(index + 1).equals(bounds.get(index))) {
+        PendingKeys keys = PendingKeys.collect(missing.subList(batchStart, index + 1));
+        batches.add(new Batch(log.getLastIndex(), bounds.get(index), keys, clock, closedNanos));
+        batchStart = index + 1;
       }
     }
   }
@@ -136,7 +143,7 @@ final class DelayedEntries {
       timer = null;
     }
     while (!batches.isEmpty() && loop.getNanoTime() - batches.getFirst().getDueNanos() >= 0) {
-      log.commit(batches.removeFirst().last.entry().getIndex());
+      log.commit(batches.removeFirst().lastIndex);
     }
     if (!batches.isEmpty()) {
       long delayNanos = Math.max(0, batches.getFirst().getDueNanos() - loop.getNanoTime());

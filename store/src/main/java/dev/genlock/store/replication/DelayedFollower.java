@@ -4,13 +4,18 @@ import static dev.genlock.store.replication.DelayTimes.INTERVAL_NANOS;
 
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.lease.ReferenceInterval;
+import dev.genlock.store.replication.PeerMessage.EntryReply;
+import dev.genlock.store.replication.PeerMessage.EntryRequest;
 import dev.genlock.store.replication.PeerMessage.Poll;
 import dev.genlock.store.replication.PeerMessage.Publication;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
 import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.LogEntry;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The only role of a delayed replica, for which no commit waits. It fetches a snapshot, and then
  * polls the primary for {@link DelayedEntries}. While the primary is late, it polls another voter
- * too.
+ * too. Unless it is a forwarder, the voters send only the times, and a forwarder the entries.
  */
 final class DelayedFollower implements ReplicaRole {
   /** A voter gets one poll at a time, so that a slow link carries no entry twice. */
-  private static final long POLL_TIMEOUT_NANOS = 1_000_000_000L;
+  static final long POLL_TIMEOUT_NANOS = 1_000_000_000L;
+
+  /** The closures of older publications have expired. */
+  private static final int MAX_WAITING_PUBLICATION_COUNT = 8;
 
   final DelayedEntries entries;
 
@@ -30,6 +38,12 @@ final class DelayedFollower implements ReplicaRole {
   private final ReplicaContext context;
   private final ShardLog log;
   private final SnapshotReceiver snapshotReceiver;
+  private final EntryFetcher fetcher;
+  private final EntryForwarder forwarder;
+
+  /** The publications of which the log lacks an entry, in the order of their arrival. */
+  private final ArrayDeque<WaitingPublication> waitingPublications = new ArrayDeque<>();
+
   private final Map<String, Poll> openPollsByNodeId = new HashMap<>();
   private final Map<String, VoterClock> clocksByNodeId = new HashMap<>();
 
@@ -51,18 +65,24 @@ final class DelayedFollower implements ReplicaRole {
 
   private record VoterClock(ClockId id, ReferenceInterval interval) {}
 
+  private record WaitingPublication(Publication publication, ReferenceInterval clock) {}
+
   DelayedFollower(ShardReplica replica, ReplicaContext context) {
     this.replica = replica;
     this.context = context;
     log = replica.getLog();
     entries = new DelayedEntries(replica.getState(), log, context.loop);
     snapshotReceiver = new SnapshotReceiver(replica.getState(), log, context);
+    fetcher = new EntryFetcher(replica, context);
+    forwarder = new EntryForwarder(replica, context);
+    fetcher.updateForwarders();
     startSnapshot();
     schedulePolls();
   }
 
   @Override
   public void updateRoster(Roster roster) {
+    fetcher.updateForwarders();
     if (snapshotFetcher != null && roster.term() != fetchTerm) {
       startSnapshot();
     }
@@ -70,18 +90,22 @@ final class DelayedFollower implements ReplicaRole {
 
   @Override
   public void receive(Roster.Reader sender, PeerMessage message) {
-    SnapshotFetcher fetcher = snapshotFetcher;
+    SnapshotFetcher snapshot = snapshotFetcher;
     switch (message) {
-      case Publication publication when fetcher == null -> handlePublication(sender, publication);
-      case SnapshotNeeded notice when fetcher == null -> {
+      case Publication publication when snapshot == null -> handlePublication(sender, publication);
+      case EntryReply reply when snapshot == null -> handleEntryReply(sender, reply);
+      case EntryRequest request ->
+          forwarder.handleRequest(
+              sender.nodeId(), request, snapshot == null && fetcher.isForwarder());
+      case SnapshotNeeded notice when snapshot == null -> {
         // While the closure lasts, another voter may have the entries. Reads that it permits must
         // not meet the next snapshot either.
         if (notice.index() == log.getLastIndex() && entries.isExpired()) {
           startSnapshot();
         }
       }
-      case SnapshotChunk chunk when fetcher != null -> handleSnapshotChunk(fetcher, chunk);
-      case SnapshotEnd end when fetcher != null -> fetcher.handleEnd(end);
+      case SnapshotChunk chunk when snapshot != null -> handleSnapshotChunk(snapshot, chunk);
+      case SnapshotEnd end when snapshot != null -> snapshot.handleEnd(end);
       default -> {}
     }
   }
@@ -91,6 +115,8 @@ final class DelayedFollower implements ReplicaRole {
     if (snapshotFetcher != null) {
       snapshotFetcher.tick();
     }
+    requestMissingEntries();
+    forwarder.removeOldEntries();
   }
 
   @Override
@@ -104,6 +130,7 @@ final class DelayedFollower implements ReplicaRole {
     stopSnapshot();
     entries.reset();
     openPollsByNodeId.clear();
+    waitingPublications.clear();
     fetchTerm = replica.getRoster().term();
     snapshotFetcher = new SnapshotFetcher(replica, context, fetchTerm, snapshotReceiver);
     snapshotFetcher.start();
@@ -117,9 +144,9 @@ final class DelayedFollower implements ReplicaRole {
     }
   }
 
-  private void handleSnapshotChunk(SnapshotFetcher fetcher, SnapshotChunk chunk) {
+  private void handleSnapshotChunk(SnapshotFetcher snapshot, SnapshotChunk chunk) {
     long snapshotId = chunk.snapshotId();
-    if (!fetcher.isFetching(snapshotId)) {
+    if (!snapshot.isFetching(snapshotId)) {
       return;
     }
     if (chunk.sequence() == 0 && !snapshotReceiver.isReceiving(snapshotId)) {
@@ -127,7 +154,7 @@ final class DelayedFollower implements ReplicaRole {
     }
     snapshotReceiver.receive(
         chunk,
-        fetcher::handleChunkStored,
+        snapshot::handleChunkStored,
         () -> {
           stopSnapshot();
           snapshotPollId = context.createId();
@@ -184,7 +211,8 @@ final class DelayedFollower implements ReplicaRole {
             context.createId(),
             log.getLastIndex(),
             context.loop.getNanoTime(),
-            suspendedNanos);
+            suspendedNanos,
+            fetcher.choosePollKind());
     openPollsByNodeId.put(nodeId, poll);
     context.links.sendForRead(nodeId, poll);
     return true;
@@ -192,20 +220,65 @@ final class DelayedFollower implements ReplicaRole {
 
   private void handlePublication(Roster.Reader sender, Publication publication) {
     Poll poll = publication.poll();
-    if (!context.isOwnId(poll.pollId()) || poll.pollId() < snapshotPollId) {
+    if (!isCurrentId(poll.pollId())) {
       return;
     }
     boolean wasOpen = openPollsByNodeId.remove(sender.nodeId(), poll);
-    entries.addEntries(publication.entries(), addClockSample(sender, publication));
+    if (waitingPublications.size() == MAX_WAITING_PUBLICATION_COUNT) {
+      waitingPublications.removeFirst();
+    }
+    waitingPublications.add(
+        new WaitingPublication(publication, addClockSample(sender, publication)));
+    addEntries(publication.entries());
+    if (poll.kind() == Poll.Kind.FORWARDER) {
+      forwarder.addEntries(publication.entries());
+    }
+    if (wasOpen && !publication.isComplete() && !publication.entries().isEmpty()) {
+      trySendPoll(sender.nodeId());
+    }
+  }
+
+  private void handleEntryReply(Roster.Reader sender, EntryReply reply) {
+    if (isCurrentId(reply.requestId())) {
+      fetcher.recordReply(sender.nodeId(), reply);
+      addEntries(reply.entries());
+    }
+  }
+
+  /** Returns whether a poll or request with {@code id} concerned the present tables. */
+  private boolean isCurrentId(long id) {
+    return context.isOwnId(id) && id >= snapshotPollId;
+  }
+
+  /** A closure counts only once the log holds every entry that precedes it. */
+  private void addEntries(List<LogEntry> received) {
+    for (var iterator = waitingPublications.iterator(); iterator.hasNext(); ) {
+      WaitingPublication waiting = iterator.next();
+      entries.addEntries(received, waiting.publication, waiting.clock);
+      if (log.getLastIndex() >= waiting.publication.getLastIndex()) {
+        iterator.remove();
+        addClosure(waiting.publication);
+      }
+    }
+    requestMissingEntries();
+    entries.update();
+  }
+
+  private void addClosure(Publication publication) {
+    Poll poll = publication.poll();
     if (publication.isComplete()) {
       entries.addClosure(poll.sentNanos() + poll.suspendedNanos(), publication.undecided());
       if (publication.undecided().isEmpty() && poll.sentNanos() - snapshotVisibleNanos >= 0) {
         entries.markReady();
       }
-    } else if (wasOpen) {
-      trySendPoll(sender.nodeId());
     }
-    entries.update();
+  }
+
+  private void requestMissingEntries() {
+    fetcher.requestEntries(
+        waitingPublications.isEmpty()
+            ? 0
+            : waitingPublications.getLast().publication.getLastIndex());
   }
 
   private ReferenceInterval addClockSample(Roster.Reader sender, Publication publication) {

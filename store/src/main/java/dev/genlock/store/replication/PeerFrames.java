@@ -82,6 +82,10 @@ public final class PeerFrames {
   private static final byte FRAGMENT = 50;
   private static final byte POLL = 64;
   private static final byte PUBLICATION = 65;
+  private static final byte ENTRY_REQUEST = 66;
+  private static final byte ENTRY_REPLY = 67;
+  private static final List<PeerMessage.Poll.Kind> POLL_KINDS =
+      List.of(PeerMessage.Poll.Kind.values());
   private static final List<Forward.Content> FORWARD_CONTENTS =
       List.of(Forward.Content.ENTRIES, Forward.Content.NOTICE, Forward.Content.ACK);
 
@@ -141,6 +145,17 @@ public final class PeerFrames {
         putPoll(poll);
       }
       case PeerMessage.Publication publication -> putPublication(publication);
+      case PeerMessage.EntryRequest request -> {
+        putHeader(ENTRY_REQUEST, message).putLong(request.forcedRecoveryEpoch());
+        output
+            .putLong(request.requestId())
+            .putLong(request.heldIndex())
+            .putLong(request.lastIndex());
+      }
+      case PeerMessage.EntryReply reply -> {
+        putHeader(ENTRY_REPLY, message).putLong(reply.requestId());
+        putEntries(reply.entries());
+      }
       case Ack ack -> {
         putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
         output
@@ -365,9 +380,14 @@ public final class PeerFrames {
               getPoll(shardId, input),
               input.getLong(),
               input.getLong(),
-              getTimedEntries(input),
+              getBounds(input),
+              getEntries(input),
               input.get() != 0,
               getEntries(input));
+      case ENTRY_REQUEST ->
+          new PeerMessage.EntryRequest(
+              shardId, input.getLong(), input.getLong(), input.getLong(), input.getLong());
+      case ENTRY_REPLY -> new PeerMessage.EntryReply(shardId, input.getLong(), getEntries(input));
       case PING -> new Ping();
       case PONG -> new Pong();
       case FORWARD ->
@@ -399,19 +419,18 @@ public final class PeerFrames {
         input.getLong(),
         input.getLong(),
         input.getLong(),
-        input.getLong());
+        input.getLong(),
+        POLL_KINDS.get(input.get()));
   }
 
-  private static List<PeerMessage.TimedEntry> getTimedEntries(ByteBuffer input) {
-    List<PeerMessage.TimedEntry> entries = new ArrayList<>();
+  private static List<PeerMessage.VisibilityBounds> getBounds(ByteBuffer input) {
+    List<PeerMessage.VisibilityBounds> bounds = new ArrayList<>();
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      entries.add(
-          new PeerMessage.TimedEntry(
-              new LogEntry(getBytes(input)),
-              input.get() != 0 ? input.getLong() : null,
-              input.getLong()));
+      bounds.add(
+          new PeerMessage.VisibilityBounds(
+              input.get() != 0 ? input.getLong() : null, input.getLong()));
     }
-    return entries;
+    return bounds;
   }
 
   private static List<LogEntry> getEntries(ByteBuffer input) {
@@ -473,21 +492,23 @@ public final class PeerFrames {
   private void putPoll(PeerMessage.Poll poll) {
     output.putLong(poll.forcedRecoveryEpoch()).putLong(poll.pollId()).putLong(poll.heldIndex());
     output.putLong(poll.sentNanos()).putLong(poll.suspendedNanos());
+    output.put((byte) POLL_KINDS.indexOf(poll.kind()));
   }
 
   private void putPublication(PeerMessage.Publication publication) {
     putHeader(PUBLICATION, publication);
     putPoll(publication.poll());
     output.putLong(publication.timeNanos()).putLong(publication.suspendedNanos());
-    output.putInt(publication.entries().size());
-    for (PeerMessage.TimedEntry timed : publication.entries()) {
-      putBytes(timed.entry().getBytes());
-      output.put(toByte(timed.earliestNanos() != null));
-      if (timed.earliestNanos() != null) {
-        output.putLong(timed.earliestNanos());
+    output.putInt(publication.bounds().size());
+    for (PeerMessage.VisibilityBounds bounds : publication.bounds()) {
+      reserve(0);
+      output.put(toByte(bounds.earliestNanos() != null));
+      if (bounds.earliestNanos() != null) {
+        output.putLong(bounds.earliestNanos());
       }
-      output.putLong(timed.latestNanos());
+      output.putLong(bounds.latestNanos());
     }
+    putEntries(publication.entries());
     output.put(toByte(publication.isComplete()));
     putEntries(publication.undecided());
   }

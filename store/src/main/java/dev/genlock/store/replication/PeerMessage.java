@@ -230,20 +230,33 @@ public sealed interface PeerMessage {
       long pollId,
       long heldIndex,
       long sentNanos,
-      long suspendedNanos)
-      implements PeerMessage {}
+      long suspendedNanos,
+      Kind kind)
+      implements PeerMessage {
+    /** Whether the answer includes the entries, besides their times. */
+    enum Kind {
+      /** It does not, because a forwarder supplies them. */
+      TIMES,
+      /** It does, and the sender passes them on. */
+      FORWARDER,
+      /** It does if the voter's fan-out allows, because the sender's forwarders are late. */
+      BYPASS
+    }
+  }
 
   /**
-   * A committed entry, with the bounds of its visibility time on the sender's monotonic clock.
+   * The bounds of a committed entry's visibility time on the sender's monotonic clock.
    *
    * @param earliestNanos null unless the sender decided the entry
    */
-  record TimedEntry(LogEntry entry, @Nullable Long earliestNanos, long latestNanos) {}
+  record VisibilityBounds(@Nullable Long earliestNanos, long latestNanos) {}
 
   /**
    * The answer to {@code poll}, made at {@code timeNanos} after suspensions of {@code
    * suspendedNanos}.
    *
+   * @param bounds those of the consecutive entries after the poll's {@code heldIndex}
+   * @param entries all of those entries, or none
    * @param isComplete whether no later entry than these, other than the {@code undecided} ones, had
    *     committed when the poll arrived
    */
@@ -251,7 +264,8 @@ public sealed interface PeerMessage {
       Poll poll,
       long timeNanos,
       long suspendedNanos,
-      List<TimedEntry> entries,
+      List<VisibilityBounds> bounds,
+      List<LogEntry> entries,
       boolean isComplete,
       List<LogEntry> undecided)
       implements PeerMessage {
@@ -259,7 +273,21 @@ public sealed interface PeerMessage {
     public int shardId() {
       return poll.shardId();
     }
+
+    long getLastIndex() {
+      return poll.heldIndex() + bounds.size();
+    }
   }
+
+  /**
+   * Asks a forwarder for the committed entries after {@code heldIndex}, up to {@code lastIndex}.
+   */
+  record EntryRequest(
+      int shardId, long forcedRecoveryEpoch, long requestId, long heldIndex, long lastIndex)
+      implements PeerMessage {}
+
+  /** The first entries of an {@link EntryRequest}, or none if the forwarder cannot supply them. */
+  record EntryReply(int shardId, long requestId, List<LogEntry> entries) implements PeerMessage {}
 
   /** Fences a durable member during cold recovery and asks for the end of its log. */
   record LogQuery(int shardId, long term) implements PeerMessage {}

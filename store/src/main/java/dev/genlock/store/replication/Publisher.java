@@ -8,10 +8,11 @@ import dev.genlock.store.lease.Lease;
 import dev.genlock.store.replication.PeerMessage.Poll;
 import dev.genlock.store.replication.PeerMessage.Publication;
 import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
-import dev.genlock.store.replication.PeerMessage.TimedEntry;
+import dev.genlock.store.replication.PeerMessage.VisibilityBounds;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -30,10 +31,12 @@ final class Publisher {
    * How long visible entries are kept for replicas that pause or join. A checkpoint may remove them
    * from the disk at any time.
    */
-  private static final long RETENTION_NANOS = 10_000_000_000L;
+  static final long RETENTION_NANOS = 10_000_000_000L;
 
-  private static final long MAX_RETAINED_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+  static final long MAX_RETAINED_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
+  /** The most entries whose times one answer names. */
+  private static final int MAX_BOUNDS_COUNT = 256;
 
   final PublicationPacer pacer;
 
@@ -50,11 +53,18 @@ final class Publisher {
   private long baseVisibleNanos;
   private long diskVersion = -1;
 
+  /** The polls of this tick that got entries although they are not a forwarder's. */
+  private int bypassCount;
+
   private record Decision(long term, long index, long timeNanos, long suspendedNanos) {}
 
   /** {@code suspendedNanos} names the clock of the entry's earliest time. */
   private record Recent(
-      TimedEntry timed, long appliedNanos, long suspendedNanos, long previousErasedEpoch) {}
+      LogEntry entry,
+      VisibilityBounds bounds,
+      long appliedNanos,
+      long suspendedNanos,
+      long previousErasedEpoch) {}
 
   Publisher(ShardReplica replica, ReplicaContext context) {
     this.replica = replica;
@@ -91,7 +101,8 @@ final class Publisher {
     recent.put(
         entry.getIndex(),
         new Recent(
-            new TimedEntry(entry, earliestNanos, DelayTimes.getLater(previousNanos, latestNanos)),
+            entry,
+            new VisibilityBounds(earliestNanos, DelayTimes.getLater(previousNanos, latestNanos)),
             nowNanos,
             own == null ? 0 : own.suspendedNanos,
             replica.getState().getErasedEpoch()));
@@ -101,7 +112,7 @@ final class Publisher {
   /** Returns the time by which every applied entry is visible. */
   long getVisibleNanos() {
     followLog();
-    return recent.isEmpty() ? baseVisibleNanos : recent.lastEntry().getValue().timed.latestNanos();
+    return recent.isEmpty() ? baseVisibleNanos : recent.lastEntry().getValue().bounds.latestNanos();
   }
 
   /** Returns whether every applied command that {@code isSelected} accepts is visible. */
@@ -110,7 +121,7 @@ final class Publisher {
       return false;
     }
     for (Recent item : listInvisibleEntries()) {
-      LogEntry entry = item.timed.entry();
+      LogEntry entry = item.entry;
       for (int index = 0; index < entry.getCommandCount(); index++) {
         if (isSelected.test(entry.getCommand(index))) {
           return false;
@@ -132,6 +143,7 @@ final class Publisher {
   }
 
   void tick() {
+    bypassCount = 0;
     removeOldEntries();
     pacer.tick();
   }
@@ -186,7 +198,7 @@ final class Publisher {
   private List<Recent> listInvisibleEntries() {
     long nowNanos = context.loop.getNanoTime();
     return recent.descendingMap().values().stream()
-        .takeWhile(item -> nowNanos - item.timed.latestNanos() < 0)
+        .takeWhile(item -> nowNanos - item.bounds.latestNanos() < 0)
         .toList();
   }
 
@@ -194,14 +206,14 @@ final class Publisher {
     followLog();
     long nowNanos = context.loop.getNanoTime();
     while (!recent.isEmpty()) {
-      TimedEntry oldest = recent.firstEntry().getValue().timed;
-      if (nowNanos - oldest.latestNanos()
+      Recent oldest = recent.firstEntry().getValue();
+      if (nowNanos - oldest.bounds.latestNanos()
           < (recentByteCount > MAX_RETAINED_BYTES ? 0 : RETENTION_NANOS)) {
         return;
       }
       recent.pollFirstEntry();
-      recentByteCount -= oldest.entry().getBytes().length;
-      baseVisibleNanos = oldest.latestNanos();
+      recentByteCount -= oldest.entry.getBytes().length;
+      baseVisibleNanos = oldest.bounds.latestNanos();
       baseIndex++;
     }
   }
@@ -234,54 +246,84 @@ final class Publisher {
       }
       isAnswered = true;
       followLog();
-      if (poll.heldIndex() < baseIndex) {
+      boolean sendsEntries = poll.heldIndex() < log.getCommitIndex() && tryAdmitEntries();
+      if (sendsEntries && poll.heldIndex() < baseIndex) {
         sendFromDisk();
         return;
       }
       long nowNanos = context.loop.getNanoTime();
       long suspendedNanos = context.loop.getSuspendedNanos();
-      List<TimedEntry> entries = new ArrayList<>();
+      List<VisibilityBounds> bounds = new ArrayList<>();
+      List<LogEntry> entries = new ArrayList<>();
       int byteCount = 0;
-      for (Recent item : recent.tailMap(poll.heldIndex(), false).values()) {
-        if (byteCount >= context.limits.catchUpBytes()) {
-          break;
+      for (long index = poll.heldIndex() + 1;
+          index <= log.getCommitIndex()
+              && bounds.size() < MAX_BOUNDS_COUNT
+              && byteCount < context.limits.catchUpBytes();
+          index++) {
+        Recent item = recent.get(index);
+        if (item == null) {
+          bounds.add(new VisibilityBounds(null, baseVisibleNanos));
+          continue;
         }
-        TimedEntry timed = item.timed;
-        byteCount += timed.entry().getBytes().length;
         // The clock has stood still since, so it is behind the one that the time refers to.
-        entries.add(
+        bounds.add(
             item.suspendedNanos == suspendedNanos
-                ? timed
-                : new TimedEntry(timed.entry(), null, timed.latestNanos()));
+                ? item.bounds
+                : new VisibilityBounds(null, item.bounds.latestNanos()));
+        if (sendsEntries) {
+          entries.add(item.entry);
+          byteCount += item.entry.getBytes().length;
+        }
       }
       if (isReader(lease)) {
-        boolean isComplete = poll.heldIndex() + entries.size() >= log.getCommitIndex();
+        boolean isComplete = poll.heldIndex() + bounds.size() >= log.getCommitIndex();
         List<LogEntry> undecided =
             isCurrent || !isComplete ? List.of() : log.getEntriesAfter(log.getCommitIndex());
-        send(new Publication(poll, nowNanos, suspendedNanos, entries, isComplete, undecided));
+        sendPublication(
+            new Publication(
+                poll, nowNanos, suspendedNanos, bounds, entries, isComplete, undecided));
       }
     }
 
+    /** Without a limit, late forwarders would overload the voter, which would make them later. */
+    private boolean tryAdmitEntries() {
+      return switch (poll.kind()) {
+        case TIMES -> false;
+        case FORWARDER -> true;
+        case BYPASS -> 2 * bypassCount++ < context.visibilitySettings.maxFanOut();
+      };
+    }
+
     private void sendFromDisk() {
-      long visibleNanos = baseVisibleNanos;
+      VisibilityBounds bounds = new VisibilityBounds(null, baseVisibleNanos);
       context.disk.readEntries(
           poll.shardId(),
           poll.heldIndex() + 1,
           baseIndex,
           context.links.getCopyBudget().limitMessageBytes(context.limits.catchUpBytes()),
           encodedEntries -> {
-            List<TimedEntry> entries =
-                encodedEntries.stream()
-                    .map(bytes -> new TimedEntry(new LogEntry(bytes), null, visibleNanos))
-                    .toList();
-            long nowNanos = context.loop.getNanoTime();
-            if (entries.isEmpty() || entries.stream().anyMatch(e -> e.entry().isOversized())) {
+            List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
+            if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
               send(new SnapshotNeeded(poll.shardId(), 0, poll.heldIndex()));
             } else if (logVersion == log.getDiskVersion()) {
-              long suspendedNanos = context.loop.getSuspendedNanos();
-              send(new Publication(poll, nowNanos, suspendedNanos, entries, false, List.of()));
+              sendPublication(
+                  new Publication(
+                      poll,
+                      context.loop.getNanoTime(),
+                      context.loop.getSuspendedNanos(),
+                      Collections.nCopies(entries.size(), bounds),
+                      entries,
+                      false,
+                      List.of()));
             }
           });
+    }
+
+    private void sendPublication(Publication publication) {
+      context.metrics.publishedBytes.increment(
+          publication.entries().stream().mapToInt(entry -> entry.getBytes().length).sum());
+      send(publication);
     }
 
     private void send(PeerMessage message) {

@@ -23,6 +23,8 @@ public final class ReplicationMetrics {
   final Counter rosterProposals;
   final Counter checkpoints;
   final Counter publications;
+  final Counter publishedBytes;
+  final Counter forwardedBytes;
 
   public ReplicationMetrics(MeterRegistry registry) {
     commits = registry.counter("genlock.store.commits");
@@ -43,5 +45,7 @@ public final class ReplicationMetrics {
     rosterProposals = registry.counter("genlock.store.roster.proposals");
     checkpoints = registry.counter("genlock.store.checkpoints");
     publications = registry.counter("genlock.store.publications");
+    publishedBytes = registry.counter("genlock.store.published.bytes");
+    forwardedBytes = registry.counter("genlock.store.forwarded.bytes");
   }
 }
