@@ -312,6 +312,7 @@ public final class FeatureReader implements AutoCloseable {
 
     @Override
     protected void onSuccess(RoutePlan routePlan, byte[] rowStatuses) {
+      callback.onTiming(this);
       callback.onSuccess(new FeatureBatch(context.loop, this, routePlan, rowStatuses));
     }
 

@@ -11,6 +11,9 @@ public interface ReadCallback {
 
   void onFailure(GenlockException error);
 
+  /** Precedes {@link #onSuccess}. {@code timing} is valid only until that returns. */
+  default void onTiming(ReadTiming timing) {}
+
   /**
    * Reports that the read keeps {@code byteCount} more bytes of replies than at any earlier time. A
    * {@link GenlockException} from it fails the read, by which a relay can bound the memory of all

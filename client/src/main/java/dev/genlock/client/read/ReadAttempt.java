@@ -17,6 +17,9 @@ final class ReadAttempt {
   final long sentNanos;
   int requestId;
 
+  /** When the frame was written to its socket, which {@link ReadBatcher} may postpone. */
+  long writtenNanos;
+
   /** When the dispatcher next considers hedging or expiring the attempt. */
   long checkAtNanos;
 
@@ -28,6 +31,7 @@ final class ReadAttempt {
     this.lookups = lookups;
     this.skipsPending = skipsPending;
     this.sentNanos = sentNanos;
+    writtenNanos = sentNanos;
   }
 
   /** Returns false once the call has finished or started again. */

@@ -24,9 +24,9 @@ final class ReadBatcher {
   private final EarliestTimer timer;
   private final Runnable flushIfDue = this::flushIfDue;
   private final List<NodeLink> bufferingLinks = new ArrayList<>();
+  private final List<ReadAttempt> bufferedAttempts = new ArrayList<>();
   private long lastFrameNanos;
   private long meanIntervalNanos;
-  private int bufferedCount;
   private long deadlineNanos;
   private boolean checkScheduled;
 
@@ -38,17 +38,20 @@ final class ReadBatcher {
   }
 
   /** Sends the frame of an attempt that is already in the table. */
-  void sendFrame(NodeLink link, byte[] frame, int length, long nowNanos) {
+  void sendFrame(ReadAttempt attempt, byte[] frame, int length) {
+    NodeLink link = attempt.link;
+    long nowNanos = attempt.sentNanos;
     long intervalNanos = Math.min(nowNanos - lastFrameNanos, MAX_DELAY_NANOS);
     lastFrameNanos = nowNanos;
     meanIntervalNanos += (intervalNanos - meanIntervalNanos) >> 5;
-    if (bufferedCount == 0
+    if (bufferedAttempts.isEmpty()
         && (attempts.size() <= MAX_UNBATCHED_READ_COUNT
             || meanIntervalNanos > MAX_BATCHED_INTERVAL_NANOS)) {
       link.sendRead(frame, length, nowNanos);
       return;
     }
-    if (bufferedCount++ == 0) {
+    bufferedAttempts.add(attempt);
+    if (bufferedAttempts.size() == 1) {
       deadlineNanos = nowNanos + MAX_DELAY_NANOS;
     }
     if (!link.cost.hasBufferedReads()) {
@@ -60,7 +63,7 @@ final class ReadBatcher {
 
   /** Considers a flush after the loop's other work, which may add frames. */
   void scheduleCheck() {
-    if (bufferedCount > 0 && !checkScheduled) {
+    if (!bufferedAttempts.isEmpty() && !checkScheduled) {
       checkScheduled = true;
       loop.execute(flushIfDue);
     }
@@ -68,6 +71,7 @@ final class ReadBatcher {
 
   private void flushIfDue() {
     checkScheduled = false;
+    int bufferedCount = bufferedAttempts.size();
     if (bufferedCount == 0) {
       return;
     }
@@ -81,8 +85,12 @@ final class ReadBatcher {
 
   /** Sends the buffered frames now. */
   void flush() {
+    long nowNanos = loop.getNanoTime();
+    for (ReadAttempt attempt : bufferedAttempts) {
+      attempt.writtenNanos = nowNanos;
+    }
+    bufferedAttempts.clear();
     bufferingLinks.forEach(NodeLink::flushReads);
     bufferingLinks.clear();
-    bufferedCount = 0;
   }
 }

@@ -1,8 +1,10 @@
 package dev.genlock.client.read;
 
+import dev.genlock.client.ReadTiming;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.serving.ReadFrames;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A call runs in rounds. Each round has one route and discards the rows of the one before, so a
  * vector never mixes routes.
  */
-public abstract class ReadCall {
+public abstract class ReadCall implements ReadTiming {
   public static final int NO_ROW = -1;
 
   static final long MAX_REPLY_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -115,6 +117,12 @@ public abstract class ReadCall {
   int overdueHedgeCount;
   @Nullable String lastFailure;
   @Nullable List<NodeLink> triedLinks;
+
+  // The state of ReadTiming.
+  private @Nullable ReadAttempt firstAttempt;
+  private @Nullable ReadAttempt lastAnsweredAttempt;
+  private long lastRoundTripNanos;
+  private long storeNanos;
 
   protected ReadCall(RouteBinding binding, KeyTable keys) {
     ReadPlan readPlan = binding.plan;
@@ -287,6 +295,53 @@ public abstract class ReadCall {
         lookup.attempt = null;
       }
     }
+  }
+
+  void recordAttempt(ReadAttempt attempt) {
+    if (firstAttempt == null) {
+      firstAttempt = attempt;
+    }
+  }
+
+  void recordLastReply(ReadAttempt attempt, long arrivalNanos, long serviceNanos) {
+    lastAnsweredAttempt = attempt;
+    lastRoundTripNanos = Math.max(0, arrivalNanos - attempt.writtenNanos);
+    storeNanos = Math.min(serviceNanos, lastRoundTripNanos);
+  }
+
+  @Override
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  @Override
+  public long getQueueNanos() {
+    return firstAttempt == null ? 0 : firstAttempt.writtenNanos - startNanos;
+  }
+
+  @Override
+  public long getEarlierAttemptNanos() {
+    return firstAttempt == null || lastAnsweredAttempt == null
+        ? 0
+        : lastAnsweredAttempt.writtenNanos - firstAttempt.writtenNanos;
+  }
+
+  @Override
+  public long getNetworkNanos() {
+    return lastRoundTripNanos - storeNanos;
+  }
+
+  @Override
+  public long getStoreNanos() {
+    return storeNanos;
+  }
+
+  @Override
+  public @Nullable Address findSlowestStore() {
+    if (triedLinks != null) {
+      return triedLinks.get(0).address;
+    }
+    return lastAnsweredAttempt == null ? null : lastAnsweredAttempt.link.address;
   }
 
   RoutePlan getPlan() {

@@ -203,11 +203,12 @@ public final class ReadDispatcher implements WaitingReads.Listener {
 
   private void sendAttempt(ReadAttempt attempt) {
     attempts.add(attempt);
+    attempt.call.recordAttempt(attempt);
     for (KeyLookup lookup : attempt.lookups) {
       lookup.attempt = attempt;
     }
     int length = codec.encodeRequest(attempt, context.getNewestEpoch());
-    batcher.sendFrame(attempt.link, codec.getBuffer(), length, attempt.sentNanos);
+    batcher.sendFrame(attempt, codec.getBuffer(), length);
     messageCount++;
     hedger.watchAttempt(attempt);
   }
@@ -278,6 +279,8 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     }
     call.missingLookupCount -= acceptedCount;
     if (call.missingLookupCount == 0) {
+      int serviceMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_SERVICE_TIME_OFFSET);
+      call.recordLastReply(attempt, arrivalNanos, serviceMicros * 1000L);
       finishRound(call);
     }
   }

@@ -15,6 +15,7 @@ import dev.genlock.harness.bench.HistoryCheck;
 import dev.genlock.harness.bench.RunRecord;
 import dev.genlock.harness.bench.RunSummary;
 import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.harness.breakdown.TimeBreakdown;
 import dev.genlock.harness.echo.EchoServer;
 import dev.genlock.harness.echo.EchoTarget;
 import dev.genlock.harness.workload.Workload;
@@ -127,6 +128,7 @@ class BenchmarkTest {
                       cluster.getStoreAddresses(),
                       network -> new EchoTarget(WORKLOAD, List.of(echoAddress), network),
                       share,
+                      "machine-" + share.index(),
                       startTime,
                       List.of(200.0),
                       files.get(share.index()),
@@ -139,9 +141,14 @@ class BenchmarkTest {
       }
     }
 
-    BenchReport report = DistributedBench.merge(files, 0);
+    BenchReport report = DistributedBench.merge(files, 0, List.of(), List.of());
     assertThat(report.wrongAnswerCount()).isZero();
     assertThat(report.runs().getFirst().vectorsPerSecond()).isBetween(150.0, 250.0);
+    TimeBreakdown breakdown = Objects.requireNonNull(report.runs().getFirst().breakdown());
+    assertThat(breakdown.slowClients().machineCount()).isEqualTo(2);
+    assertThat(breakdown.readMillis().values())
+        .hasSize(3)
+        .allMatch(parts -> parts.network() > 0 && parts.store() > 0);
     assertThat(report.peerRuns())
         .singleElement()
         .satisfies(
@@ -149,9 +156,10 @@ class BenchmarkTest {
               assertThat(run.successFraction()).isEqualTo(1);
               assertThat(run.writes().rowsPerSecond()).isPositive();
             });
-    assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1), 0))
+    assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1), 0, List.of(), List.of()))
         .hasMessageContaining("1 of 2 result files are missing");
-    assertThat(DistributedBench.merge(files.subList(0, 1), 1).runs()).hasSize(1);
+    assertThat(DistributedBench.merge(files.subList(0, 1), 1, List.of(), List.of()).runs())
+        .hasSize(1);
   }
 
   private static BenchReport runWithFault(BenchFault fault) {

@@ -114,13 +114,9 @@ public final class AdminCalls {
   }
 
   void waitUntilReady(Map<WorkloadView, Integer> generations) {
-    waitUntilReady(generations, () -> {});
-  }
-
-  void waitUntilReady(Map<WorkloadView, Integer> generations, Runnable onPoll) {
     List<String> names = new ArrayList<>();
     generations.forEach((view, number) -> names.add(view.getName() + "@" + number));
-    waitUntilReady(names, _ -> onPoll.run());
+    waitUntilReady(names, _ -> {});
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.genlock.harness.bench;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.genlock.harness.breakdown.Phase;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,8 @@ public record BenchReport(
     List<OverloadRun> overloadRuns,
     HistoryCheck.@Nullable Result history,
     @Nullable MemoryUsage memory,
-    @Nullable MemoryUsage peerMemory) {
+    @Nullable MemoryUsage peerMemory,
+    List<Phase> setupPhases) {
 
   /** The runs of one system. */
   record Series(
@@ -53,7 +55,7 @@ public record BenchReport(
     }
   }
 
-  static BenchReport of(Series genlock, Series peer) {
+  static BenchReport of(Series genlock, Series peer, List<Phase> setupPhases) {
     return new BenchReport(
         getCapacity(genlock),
         getCapacity(peer),
@@ -69,7 +71,8 @@ public record BenchReport(
         genlock.overloadRuns,
         genlock.history,
         genlock.memory,
-        peer.memory);
+        peer.memory,
+        setupPhases);
   }
 
   /** Returns whether no answer was wrong, and the history, if any, breaks no promise. */
@@ -78,9 +81,14 @@ public record BenchReport(
     return wrongAnswerCount == 0 && (history == null || history.violations().isEmpty());
   }
 
-  /** Returns a line for each full run, and a last line with the headline figures. */
+  /**
+   * Returns the breakdown of each full run, then a line for each, and a last line with the headline
+   * figures.
+   */
   public String format() {
-    List<String> lines = new ArrayList<>();
+    List<String> lines = new ArrayList<>(Phase.formatTable(setupPhases));
+    runs.forEach(run -> addDetails(lines, "genlock", run));
+    peerRuns.forEach(run -> addDetails(lines, "peer", run));
     runs.forEach(run -> lines.add("genlock: " + run.format()));
     overloadRuns.forEach(run -> lines.add("genlock: " + run.format()));
     peerRuns.forEach(run -> lines.add("peer:    " + run.format()));
@@ -105,6 +113,17 @@ public record BenchReport(
     }
     lines.add(headline + "wrong answers: " + wrongAnswerCount);
     return String.join("\n", lines);
+  }
+
+  private static void addDetails(List<String> lines, String system, RunSummary run) {
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%s at %.0f vectors/s%s",
+            system,
+            run.offeredVectorsPerSecond(),
+            run.fault() == BenchFault.NONE ? "" : " with the fault " + run.fault()));
+    run.formatDetails().forEach(line -> lines.add("  " + line));
   }
 
   private static String formatHeadline(String label, double capacity, List<RunSummary> runs) {

@@ -2,6 +2,8 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.client.ClientOptions;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.breakdown.Machine;
+import dev.genlock.harness.breakdown.Phase;
 import dev.genlock.harness.fault.Namespaces;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.Workload;
@@ -12,6 +14,7 @@ import dev.genlock.launcher.cluster.LocalNode;
 import dev.genlock.launcher.cluster.NodeHosts;
 import dev.genlock.launcher.cluster.NodeRole;
 import dev.genlock.protocol.netty.NettyNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,6 +27,7 @@ public final class Benchmark {
   private final Workload workload;
   private final BenchOptions options;
   private final Consumer<String> progress;
+  private final List<Phase> setupPhases = new ArrayList<>();
 
   public Benchmark(Workload workload, BenchOptions options, Consumer<String> progress) {
     this.workload = workload;
@@ -34,13 +38,14 @@ public final class Benchmark {
   public BenchReport run() {
     if (!options.addresses().isEmpty()) {
       return BenchReport.of(
-          measureGenlock(options.addresses(), null, null), BenchReport.Series.EMPTY);
+          measureGenlock(options.addresses(), null, null), BenchReport.Series.EMPTY, setupPhases);
     }
     try (CpuPinning pinning = new CpuPinning(workload.getSpec().cluster().serverCoreFraction())) {
       Peer peer = options.peer();
       return BenchReport.of(
           options.peerOnly() ? BenchReport.Series.EMPTY : measureLocalCluster(pinning),
-          peer == null ? BenchReport.Series.EMPTY : measurePeer(peer, pinning));
+          peer == null ? BenchReport.Series.EMPTY : measurePeer(peer, pinning),
+          setupPhases);
     }
   }
 
@@ -60,11 +65,14 @@ public final class Benchmark {
         "Starting %d registry and %d store nodes; %s"
             .formatted(size.registryNodeCount(), size.storeNodeCount(), pinning.describe()));
     Namespaces namespaces = options.needsNamespaces(size) ? new Namespaces() : null;
+    long startNanos = System.nanoTime();
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
             clusterOptions,
             namespaces == null ? NodeHosts.LOOPBACK : namespaces,
             size.storeNodeCount())) {
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      setupPhases.add(new Phase("start", "the local cluster", seconds, seconds, seconds, ""));
       progress.accept("  data and logs are in " + cluster.getDirectory() + " until the run ends");
       return measureGenlock(cluster.getStoreAddresses(), cluster, namespaces);
     }
@@ -74,7 +82,7 @@ public final class Benchmark {
       List<Address> addresses, @Nullable LocalCluster cluster, @Nullable Namespaces namespaces) {
     ClientOptions clientOptions =
         cluster == null ? ClientOptions.fromEnvironment() : cluster.getClientOptions();
-    ClusterSetup.run(workload, addresses, clientOptions, progress);
+    setupPhases.addAll(ClusterSetup.run(workload, addresses, clientOptions, progress));
     Supplier<List<LocalNode>> nodes = cluster == null ? List::of : cluster::getNodes;
     CpuMeter serverCpu =
         new CpuMeter(
@@ -84,7 +92,8 @@ public final class Benchmark {
     try (NettyNetwork network = new NettyNetwork();
         GenlockTarget target =
             new GenlockTarget(workload, addresses, clientOptions, network, events)) {
-      LoadRunner runner = createRunner(target, network, serverCpu, events);
+      LoadRunner runner =
+          createRunner(target, network, serverCpu, () -> listStoreMachines(nodes.get()), events);
       if (cluster != null && namespaces != null) {
         scheduleLinkCaps(cluster, namespaces, events);
       }
@@ -152,12 +161,36 @@ public final class Benchmark {
         .toList();
   }
 
+  private static List<Machine> listStoreMachines(List<LocalNode> nodes) {
+    return nodes.stream()
+        .filter(node -> node.role() == NodeRole.STORE)
+        .flatMap(
+            node ->
+                node.findProcess().stream()
+                    .map(
+                        process ->
+                            Machine.ofProcesses(
+                                "store", node.getAddress().toString(), List.of(process.pid()))))
+        .toList();
+  }
+
+  private static List<Machine> listPeerMachines(Peer.Instance peer) {
+    return peer.getProcesses().stream()
+        .map(process -> Machine.ofProcesses("peer", "pid " + process.pid(), List.of(process.pid())))
+        .toList();
+  }
+
   private BenchReport.Series measurePeer(Peer peer, CpuPinning pinning) {
     progress.accept("Starting " + peer.getName() + "; " + pinning.describe());
     try (NettyNetwork network = new NettyNetwork();
         Peer.Instance target = peer.start(workload, pinning.getServerCpus(), network, progress)) {
       LoadRunner runner =
-          createRunner(target, network, new CpuMeter(target::getProcesses), new EventLog(progress));
+          createRunner(
+              target,
+              network,
+              new CpuMeter(target::getProcesses),
+              () -> listPeerMachines(target),
+              new EventLog(progress));
       return measure(runner, Disturbances.NONE)
           .withMemory(
               new MemoryUsage(
@@ -166,9 +199,21 @@ public final class Benchmark {
   }
 
   private LoadRunner createRunner(
-      Target target, NettyNetwork network, CpuMeter serverCpu, EventLog events) {
+      Target target,
+      NettyNetwork network,
+      CpuMeter serverCpu,
+      Supplier<List<Machine>> listServers,
+      EventLog events) {
     progress.accept("Opening " + workload.getSpec().reads().clientCount() + " clients");
-    return new LoadRunner(workload, target, network, WorkerShare.ALL, serverCpu, events, progress);
+    return new LoadRunner(
+        workload,
+        target,
+        network,
+        WorkerShare.ALL,
+        serverCpu,
+        new MachineMeter("localhost", listServers),
+        events,
+        progress);
   }
 
   private BenchReport.Series measure(LoadRunner runner, Disturbances disturbances) {

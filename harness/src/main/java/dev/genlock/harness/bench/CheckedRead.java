@@ -2,6 +2,7 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.ReadCallback;
+import dev.genlock.client.ReadTiming;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.load.PoissonDriver;
 import dev.genlock.harness.workload.ServedBatch;
@@ -11,6 +12,7 @@ import dev.genlock.harness.workload.WorkloadEntity;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of one read, and the check of its answer. Used only on the loop that created it. */
 public final class CheckedRead implements ReadCallback, VectorChecker.Request {
@@ -26,6 +28,8 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
   private final long[] minVersions;
   private final long startMicros;
   private int[] generations = NO_GENERATIONS;
+  private @Nullable ReadTiming timing;
+  private long completedNanos;
 
   /** {@code keys} holds, for each vector in turn, one key per entity. */
   CheckedRead(
@@ -116,12 +120,22 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
     } catch (RuntimeException error) {
       recordDefect("the answer cannot be read: " + error);
     }
-    call.recordSuccess();
+    completedNanos = call.recordSuccess(timing);
   }
 
   /** Completes a call whose answer holds no values. */
   public void completeWithoutValues() {
-    call.recordSuccess();
+    completedNanos = call.recordSuccess(timing);
+  }
+
+  /** Returns when the call succeeded. */
+  long getCompletedNanos() {
+    return completedNanos;
+  }
+
+  @Override
+  public void onTiming(ReadTiming readTiming) {
+    timing = readTiming;
   }
 
   private void recordDefect(String defect) {

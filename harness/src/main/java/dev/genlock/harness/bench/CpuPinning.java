@@ -1,14 +1,10 @@
 package dev.genlock.harness.bench;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.harness.breakdown.Machine;
 import dev.genlock.harness.fault.Commands;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Divides the CPUs of this process between servers and clients, and pins this process to the
@@ -16,7 +12,6 @@ import java.util.stream.IntStream;
  */
 final class CpuPinning implements AutoCloseable {
   private static final int MIN_CPU_COUNT = 4;
-  private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
 
   private final List<Integer> cpus;
   private final int serverCpuCount;
@@ -58,13 +53,7 @@ final class CpuPinning implements AutoCloseable {
     } catch (GenlockException tasksetUnavailable) {
       return List.of();
     }
-    List<Integer> cpus = new ArrayList<>();
-    Matcher range = CPU_RANGE.matcher(output.substring(output.lastIndexOf(':') + 1));
-    while (range.find()) {
-      int last = Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1)));
-      IntStream.rangeClosed(Integer.parseInt(range.group(1)), last).forEach(cpus::add);
-    }
-    return cpus;
+    return Machine.parseCpuList(output.substring(output.lastIndexOf(':') + 1));
   }
 
   private static void pinCurrentProcess(List<Integer> cpus) {

@@ -6,6 +6,9 @@ import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.harness.breakdown.MachineUsage;
+import dev.genlock.harness.breakdown.MonitorFile;
+import dev.genlock.harness.breakdown.Phase;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadSpec;
@@ -19,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * 0 also makes the rollouts. Each writes a result file, and {@link #merge} combines them.
  */
 public final class DistributedBench {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private DistributedBench() {}
 
@@ -55,6 +59,7 @@ public final class DistributedBench {
       List<Address> addresses,
       @Nullable Function<Network, Target> createPeer,
       WorkerShare share,
+      String machineName,
       Instant startTime,
       List<Double> rates,
       Path resultFile,
@@ -70,7 +75,14 @@ public final class DistributedBench {
       Function<Target, LoadRunner> createRunner =
           target ->
               new LoadRunner(
-                  workload, target, network, share, new CpuMeter(List::of), events, progress);
+                  workload,
+                  target,
+                  network,
+                  share,
+                  new CpuMeter(List::of),
+                  new MachineMeter(machineName, List::of),
+                  events,
+                  progress);
       long startNanos;
       try (GenlockTarget target =
               new GenlockTarget(
@@ -139,9 +151,20 @@ public final class DistributedBench {
 
   /**
    * Combines the result files of all workers of one run, and refuses a set that lacks more than
-   * {@code maxMissingCount}.
+   * {@code maxMissingCount}. An empty file is that of a worker that failed, and counts as missing.
    */
-  public static BenchReport merge(List<Path> resultFiles, int maxMissingCount) throws IOException {
+  public static BenchReport merge(
+      List<Path> files, int maxMissingCount, List<MonitorFile> monitors, List<Phase> setupPhases)
+      throws IOException {
+    List<Path> resultFiles = new ArrayList<>();
+    for (Path file : files) {
+      if (Files.size(file) > 0) {
+        resultFiles.add(file);
+      }
+    }
+    if (resultFiles.isEmpty()) {
+      throw GenlockException.invalidArgument("all " + files.size() + " result files are empty");
+    }
     Set<Integer> workerIndexes = new HashSet<>();
     // The histograms of thousands of workers do not fit in memory together.
     List<RunRecord> totals = new ArrayList<>();
@@ -178,7 +201,9 @@ public final class DistributedBench {
                   missing.size(), first.worker.count(), GenlockException.formatValue(missing)));
     }
     return BenchReport.of(
-        summarizeRuns(first.workload, totals), summarizeRuns(first.workload, peerTotals));
+        summarizeRuns(first.workload, totals, monitors),
+        summarizeRuns(first.workload, peerTotals, monitors),
+        setupPhases);
   }
 
   private static void addRuns(List<RunRecord> totals, List<RunRecord> runs) {
@@ -191,9 +216,25 @@ public final class DistributedBench {
     }
   }
 
-  private static BenchReport.Series summarizeRuns(WorkloadSpec spec, List<RunRecord> runs) {
+  private static BenchReport.Series summarizeRuns(
+      WorkloadSpec spec, List<RunRecord> runs, List<MonitorFile> monitors) {
     return new BenchReport.Series(
-        runs.stream().map(run -> RunSummary.of(spec, run)).toList(), List.of());
+        runs.stream()
+            .map(run -> RunSummary.of(spec, run, BenchFault.NONE, computeUsages(run, monitors)))
+            .toList(),
+        List.of());
+  }
+
+  private static List<MachineUsage> computeUsages(RunRecord run, List<MonitorFile> monitors) {
+    RunDetail detail = run.detail();
+    if (detail == null) {
+      return List.of();
+    }
+    Instant endTime = detail.startTime().plusMillis((long) (1000 * run.measuredSeconds()));
+    return monitors.stream()
+        .map(monitor -> monitor.computeUsage(detail.startTime(), endTime))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private static List<Double> getRates(WorkerResult result) {

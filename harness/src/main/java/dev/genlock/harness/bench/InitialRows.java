@@ -31,7 +31,7 @@ public final class InitialRows {
   public interface Sink extends AutoCloseable {
     RowEncoder createEncoder(WorkloadView view);
 
-    /** Returns when the block is saved. */
+    /** The block is saved once {@link #close} has returned. */
     void writeBlock(WorkloadView view, RowBlockWriter block);
 
     @Override

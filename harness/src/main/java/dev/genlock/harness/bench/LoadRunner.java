@@ -1,5 +1,7 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.harness.breakdown.LatencyTable;
+import dev.genlock.harness.breakdown.MachineUsage;
 import dev.genlock.harness.load.CallStatistics;
 import dev.genlock.harness.load.PoissonDriver;
 import dev.genlock.harness.load.RunSchedule;
@@ -8,8 +10,10 @@ import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +25,14 @@ import java.util.stream.Stream;
 /** The clients of one load process on one target, and the runs that they make. */
 final class LoadRunner {
   static final String READ_LOOP_PREFIX = "bench-read-";
+  private static final long USAGE_SAMPLE_LEAD_NANOS = 200_000_000;
 
   private final Workload workload;
   private final Target target;
   private final CpuMeter clientCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
   private final CpuMeter serverCpu;
+  private final MachineMeter machines;
+  private final Map<String, Double> openSeconds;
   private final EventLog events;
   private final Consumer<String> progress;
   private final List<ReadLoad> readLoads = new ArrayList<>();
@@ -39,9 +46,12 @@ final class LoadRunner {
       NettyNetwork network,
       WorkerShare share,
       CpuMeter serverCpu,
+      MachineMeter machines,
       EventLog events,
       Consumer<String> progress) {
+    long startNanos = System.nanoTime();
     this.workload = workload;
+    this.machines = machines;
     this.target = target;
     this.serverCpu = serverCpu;
     this.events = events;
@@ -77,6 +87,10 @@ final class LoadRunner {
     }
     writeLoads.forEach(WriteLoad::waitUntilOpen);
     readLoads.forEach(ReadLoad::waitUntilOpen);
+    openSeconds =
+        Map.of(
+            "worker " + share.index() + " on " + machines.name(),
+            (System.nanoTime() - startNanos) / 1e9);
   }
 
   /** Makes one run, and returns when its calls have completed. */
@@ -90,6 +104,8 @@ final class LoadRunner {
     List<PoissonDriver> readers = startReads(schedule, vectorsPerSecond);
     List<PoissonDriver> writers = startWrites(schedule);
     List<CompletableFuture<RunRecord.Counters>> samples = new ArrayList<>();
+    CompletableFuture<Supplier<List<MachineUsage>>> usageMeter =
+        scheduleSample(this::startUsageMeter, schedule.getWindowEndNanos(0));
     List<CompletableFuture<Long>> storeCpuSamples = new ArrayList<>();
     List<Double> storeCpuCounts = new ArrayList<>();
     List<CallStatistics> readWindows = new ArrayList<>();
@@ -122,6 +138,7 @@ final class LoadRunner {
         break;
       }
     }
+    List<MachineUsage> usages = usageMeter.join().get();
     int lastIndex = readWindows.size() - 1;
     RunRecord.Counters counters = samples.get(lastIndex).join().subtract(samples.getFirst().join());
     samples.forEach(sample -> sample.cancel(false));
@@ -143,7 +160,8 @@ final class LoadRunner {
         writes,
         counters,
         events.takeEvents(originNanos),
-        events.takeNotices(originNanos));
+        events.takeNotices(originNanos),
+        collectDetail(readers, usages, originNanos));
   }
 
   /**
@@ -153,13 +171,18 @@ final class LoadRunner {
   RunRecord runWithoutProgress(double vectorsPerSecond, RunSchedule schedule) {
     // The first sample loads classes, which must not happen in a measured window.
     sampleCounters();
+    var _ = startUsageMeter().get();
     List<PoissonDriver> readers = startReads(schedule, vectorsPerSecond);
     List<PoissonDriver> writers = startWrites(schedule);
     long originNanos = schedule.getWindowEndNanos(0);
+    // Reading /proc takes milliseconds, so that is done outside the measured windows too.
+    RunSchedule.sleepUntil(originNanos - USAGE_SAMPLE_LEAD_NANOS);
+    Supplier<List<MachineUsage>> usageMeter = startUsageMeter();
     RunSchedule.sleepUntil(originNanos);
     RunRecord.Counters first = sampleCounters();
     RunSchedule.sleepUntil(originNanos + schedule.durationNanos());
     RunRecord.Counters last = sampleCounters();
+    List<MachineUsage> usages = usageMeter.get();
     RunSchedule.sleepUntil(
         System.nanoTime() + workload.getSpec().reads().toTimeout().toNanos() / 2);
     return new RunRecord(
@@ -170,7 +193,28 @@ final class LoadRunner {
         CallStatistics.sum(collectWindows(writers, 1, schedule.getWindowCount())),
         last.subtract(first),
         events.takeEvents(originNanos),
-        events.takeNotices(originNanos));
+        events.takeNotices(originNanos),
+        collectDetail(readers, usages, originNanos));
+  }
+
+  private Supplier<List<MachineUsage>> startUsageMeter() {
+    return machines.start(readLoads.isEmpty() ? "writer" : "client");
+  }
+
+  private RunDetail collectDetail(
+      List<PoissonDriver> readers, List<MachineUsage> usages, long originNanos) {
+    LatencyTable reads = PoissonDriver.collectLatencyTable(readers);
+    if (!readers.isEmpty()) {
+      reads.assignClient(machines.name());
+    }
+    return new RunDetail(
+        Instant.now().minusNanos(System.nanoTime() - originNanos),
+        reads,
+        usages,
+        openSeconds,
+        events.takeBackfills(),
+        events.takeMassRollout(originNanos),
+        events.takeManifestUses(originNanos));
   }
 
   private static List<CallStatistics> collectWindows(

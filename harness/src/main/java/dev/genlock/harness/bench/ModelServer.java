@@ -4,6 +4,7 @@ import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.ReadCallback;
+import dev.genlock.client.ReadTiming;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
@@ -55,11 +56,13 @@ final class ModelServer implements Target.ReadClient {
     final FeatureReader reader;
     final ReaderKeys keys;
     final int[] generations;
+    final EventLog.ReaderTimes times;
 
     /** The swap that the first refusal has started. */
     @Nullable CompletableFuture<Void> replacement;
 
-    Model(FeatureReader reader, ReaderKeys keys, int[] generations) {
+    Model(FeatureReader reader, ReaderKeys keys, int[] generations, EventLog.ReaderTimes times) {
+      this.times = times;
       this.reader = reader;
       this.keys = keys;
       this.generations = generations;
@@ -78,6 +81,12 @@ final class ModelServer implements Target.ReadClient {
     @Override
     public void onSuccess(FeatureBatch batch) {
       call.onSuccess(batch);
+      model.times.lastAnswerNanos = call.getCompletedNanos();
+    }
+
+    @Override
+    public void onTiming(ReadTiming timing) {
+      call.onTiming(timing);
     }
 
     @Override
@@ -170,9 +179,15 @@ final class ModelServer implements Target.ReadClient {
         deployment.views().stream()
             .mapToInt(v -> ManifestCache.getGeneration(manifest, v))
             .toArray();
-    Model model = new Model(reader, new ReaderKeys(workload, reader), generations);
+    Model model =
+        new Model(
+            reader,
+            new ReaderKeys(workload, reader),
+            generations,
+            events.recordReader(clientIndex, manifest.id()));
     Model previous = modelsByDeployment.put(deployment.index(), model);
     if (previous != null) {
+      previous.times.replacedNanos = model.times.openedNanos;
       loop.schedule(spec.reads().toTimeout().toNanos(), previous.reader::close);
     }
     reader.addActiveManifestListener(

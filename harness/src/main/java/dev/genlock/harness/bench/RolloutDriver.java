@@ -2,20 +2,26 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.harness.breakdown.Phase;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadDeployment;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.StatusReply;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -25,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Changes definitions on its own thread while the load runs.
@@ -125,15 +132,30 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     List<Manifest> created = createManifests(generations, deployments);
     long startNanos = System.nanoTime();
     AtomicInteger refusalCount = new AtomicInteger();
+    NavigableMap<Double, Double> secondsByProgress = new TreeMap<>();
     admin.waitUntilReady(
-        generations,
-        () -> {
+        List.of(view.getName() + "@" + generations.get(view)),
+        states -> {
+          StatusReply.View state = states.getFirst();
+          secondsByProgress.putIfAbsent(
+              state.state() == GenerationState.READY
+                  ? Double.POSITIVE_INFINITY
+                  : state.backfillProgress(),
+              (System.nanoTime() - startNanos) / 1e9);
           if (System.nanoTime() - startNanos
                   > (refusalCount.get() + 1) * EARLY_PROMOTION_INTERVAL_NANOS
               && !tryPromote(deployments, created)) {
             refusalCount.incrementAndGet();
           }
         });
+    events.recordBackfill(
+        new Phase(
+            "slowest backfill",
+            "the shards of " + view,
+            secondsByProgress.ceilingEntry(0.5).getValue(),
+            secondsByProgress.ceilingEntry(0.9).getValue(),
+            secondsByProgress.lastEntry().getValue(),
+            ""));
     admin.promote(deployments, created);
     return "%s@%d backfilled and promoted in %d deployments%s"
         .formatted(
@@ -179,6 +201,8 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     }
     List<WorkloadDeployment> deployments = workload.getDeployments();
     AtomicLong epoch = new AtomicLong();
+    Set<String> manifestIds = massManifests.stream().map(Manifest::id).collect(Collectors.toSet());
+    long promotionNanos = System.nanoTime();
     Supplier<String> promote =
         () -> {
           epoch.set(admin.promote(deployments, massManifests));
@@ -186,7 +210,9 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
         };
     Supplier<String> rollBack =
         () -> {
+          long rollbackNanos = System.nanoTime();
           admin.call(new AdminRequest.Rollback(null, epoch.get(), null, /* revoke= */ true));
+          events.recordMassRollout(manifestIds, promotionNanos, rollbackNanos);
           return MASS_CHANGE_PREFIX + deployments.size() + " deployments rolled back and revoked";
         };
     if (events.runStep("the mass promotion", promote)) {

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.genlock.harness.load.CallStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The raw measurements of one run by one or more load processes. The counters cover the measured
@@ -16,6 +18,7 @@ import java.util.function.ToLongFunction;
  * @param readWindows the warm-up, then each measured window
  * @param storeCpuCounts the CPUs that the store nodes used in each measured window; empty if they
  *     are not processes of this machine, and in format version 1
+ * @param detail null before format version 4
  */
 public record RunRecord(
     double offeredVectorsPerSecond,
@@ -25,7 +28,8 @@ public record RunRecord(
     CallStatistics writes,
     Counters counters,
     List<Event> events,
-    List<Propagation.Notice> notices) {
+    List<Propagation.Notice> notices,
+    @Nullable RunDetail detail) {
 
   /**
    * Totals that are sampled at the start and the end of the measurement. The CPU time of servers on
@@ -66,7 +70,12 @@ public record RunRecord(
             sum(records, Counters::clientCpuNanos),
             sum(records, Counters::serverCpuNanos)),
         records.stream().flatMap(run -> run.events.stream()).toList(),
-        records.stream().flatMap(run -> run.notices.stream()).toList());
+        records.stream().flatMap(run -> run.notices.stream()).toList(),
+        records.stream()
+            .map(RunRecord::detail)
+            .filter(Objects::nonNull)
+            .reduce(RunDetail::merge)
+            .orElse(null));
   }
 
   private static long sum(List<RunRecord> records, ToLongFunction<Counters> counter) {

@@ -1,11 +1,15 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.harness.breakdown.MachineUsage;
+import dev.genlock.harness.breakdown.TimeBreakdown;
 import dev.genlock.harness.load.CallStatistics;
 import dev.genlock.harness.workload.WorkloadSpec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * The reported figures of one run. A latency is null if it is infinite, because too many calls
  * failed. A run passes if each window meets the limits, no answer was wrong, and no rollout failed.
  *
- * @param wrongAnswerCount includes the warm-up
+ * @param wrongAnswerCount includes the warm-up, and each revoked reader that answered after the
+ *     fence
+ * @param lastRevokedAnswerSeconds the time from the acknowledgement of the mass rollback to the
+ *     last answer under a manifest that it revoked; null without one
+ * @param breakdown null for result files before format version 4
  * @param serverCpuMicrosPerVector null if the servers are not processes of this machine
  */
 public record RunSummary(
@@ -35,7 +43,9 @@ public record RunSummary(
     List<Window> windows,
     Writes writes,
     List<RunRecord.Event> events,
-    List<String> examples) {
+    List<String> examples,
+    @Nullable Double lastRevokedAnswerSeconds,
+    @Nullable TimeBreakdown breakdown) {
 
   /**
    * The reads that were scheduled in one window.
@@ -89,6 +99,12 @@ public record RunSummary(
   }
 
   static RunSummary of(WorkloadSpec spec, RunRecord run, BenchFault fault) {
+    return of(spec, run, fault, List.of());
+  }
+
+  /** {@code servers} has the machines that the load processes could not measure. */
+  static RunSummary of(
+      WorkloadSpec spec, RunRecord run, BenchFault fault, List<MachineUsage> servers) {
     List<CallStatistics> measured = run.readWindows().subList(1, run.readWindows().size());
     CallStatistics reads = CallStatistics.sum(measured);
     CallStatistics allReads = CallStatistics.sum(run.readWindows());
@@ -103,9 +119,14 @@ public record RunSummary(
     double vectorCount = reads.getSuccessCount() * spec.reads().computeMeanVectorsPerCall();
     double divisor = Math.max(1, vectorCount);
     RunRecord.Counters counters = run.counters();
+    RunDetail detail = run.detail();
+    List<Double> revokedDelays = detail == null ? List.of() : detail.computeLastAnswerDelays();
+    long wrongAnswerCount =
+        allReads.getWrongAnswerCount()
+            + revokedDelays.stream().filter(delay -> delay > MassRollout.FENCE_SECONDS).count();
     return new RunSummary(
         windows.stream().allMatch(Window::passed)
-            && allReads.getWrongAnswerCount() == 0
+            && wrongAnswerCount == 0
             && run.events().stream().allMatch(RunRecord.Event::succeeded),
         fault,
         run.offeredVectorsPerSecond(),
@@ -116,7 +137,7 @@ public record RunSummary(
         getFiniteMillis(reads, 99.9),
         Double.isFinite(worstP99Millis) ? worstP99Millis : null,
         reads.getSuccessFraction(),
-        allReads.getWrongAnswerCount(),
+        wrongAnswerCount,
         counters.readMessageCount() / divisor,
         counters.serverCpuNanos() == 0 ? null : counters.serverCpuNanos() / 1e3 / divisor,
         counters.clientCpuNanos() / 1e3 / divisor,
@@ -137,7 +158,30 @@ public record RunSummary(
                         : event)
             .toList(),
         Stream.concat(allReads.getExamples().stream(), run.writes().getExamples().stream())
-            .toList());
+            .toList(),
+        revokedDelays.stream().max(Comparator.naturalOrder()).orElse(null),
+        detail == null ? null : detail.computeBreakdown(spec.reads().clientCount(), servers));
+  }
+
+  /** Returns the windows' p99, the fence check and the breakdown. */
+  List<String> formatDetails() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        windows.stream()
+            .map(window -> formatMillis(window.p99Millis).replace(" ms", ""))
+            .collect(Collectors.joining(" ", "p99 of each window, ms: ", "")));
+    if (lastRevokedAnswerSeconds != null) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "last answer under a revoked manifest: %+.2f s from the acknowledged rollback; the limit is %.0f s",
+              lastRevokedAnswerSeconds,
+              MassRollout.FENCE_SECONDS));
+    }
+    if (breakdown != null) {
+      lines.addAll(breakdown.formatLines());
+    }
+    return lines;
   }
 
   /** Returns the headline figures on one line. */

@@ -7,6 +7,9 @@ import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.CacheMode;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.harness.bench.BenchFault;
 import dev.genlock.harness.bench.BenchOptions;
 import dev.genlock.harness.bench.BenchReport;
@@ -15,6 +18,8 @@ import dev.genlock.harness.bench.ClusterSetup;
 import dev.genlock.harness.bench.DistributedBench;
 import dev.genlock.harness.bench.Target;
 import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.harness.breakdown.MonitorFile;
+import dev.genlock.harness.breakdown.Phase;
 import dev.genlock.harness.echo.EchoTarget;
 import dev.genlock.harness.fault.Namespaces;
 import dev.genlock.harness.workload.Workload;
@@ -23,6 +28,7 @@ import dev.genlock.launcher.cluster.Directories;
 import dev.genlock.protocol.transport.Network;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -52,7 +58,8 @@ import picocli.CommandLine.Spec;
       BenchCommand.Setup.class,
       BenchCommand.Worker.class,
       BenchCommand.Merge.class,
-      EchoCommand.class
+      EchoCommand.class,
+      MonitorCommand.class
     })
 public final class BenchCommand implements ToolCommand {
   @Mixin private WorkloadOptions workloadOptions;
@@ -156,12 +163,42 @@ public final class BenchCommand implements ToolCommand {
         description = "Some of the cluster's store nodes.")
     private List<Address> stores;
 
+    @Option(
+        names = "--store-count",
+        paramLabel = "N",
+        description =
+            "First wait for N store nodes, or for 90%% of them if no other joins for 30 s.")
+    private int storeCount;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "N",
+        description = "Pin the shard count of each keyspace before the load.")
+    private @Nullable Integer shardCount;
+
+    @Option(
+        names = "--caches",
+        paramLabel = "MODE",
+        description = "Pin the caches too: ${COMPLETION-CANDIDATES}.")
+    private @Nullable CacheMode cacheMode;
+
+    /** What the command prints with {@code --json}, and {@code merge --setup} reads. */
+    record Result(int deploymentCount, List<Phase> phases) {}
+
     @Override
     public void run() {
       Workload workload = workloadOptions.readWorkload();
-      ClusterSetup.run(workload, stores, ClientOptions.fromEnvironment(), output::printMessage);
+      List<Phase> phases =
+          ClusterSetup.run(
+              workload,
+              stores,
+              ClientOptions.fromEnvironment(),
+              storeCount,
+              new Keyspace.Pin(shardCount, cacheMode),
+              output::printMessage);
+      Phase.formatTable(phases).forEach(output::printMessage);
       int count = workload.getDeployments().size();
-      output.printResult(Map.of("deployment_count", count), () -> count + " deployments are ready");
+      output.printResult(new Result(count, phases), () -> count + " deployments are ready");
     }
   }
 
@@ -189,6 +226,12 @@ public final class BenchCommand implements ToolCommand {
         paramLabel = "N",
         description = "Let the first N workers only write, and the others only read.")
     private int writerCount;
+
+    @Option(
+        names = "--machine",
+        paramLabel = "NAME",
+        description = "Names this machine in the report. Default: its host name.")
+    private @Nullable String machineName;
 
     @Option(
         names = "--echo-port",
@@ -219,6 +262,7 @@ public final class BenchCommand implements ToolCommand {
           stores,
           createEchoFactory(workload),
           new WorkerShare(index, count, writerCount),
+          machineName == null ? InetAddress.getLocalHost().getHostName() : machineName,
           startTime,
           workloadOptions.getRates(workload),
           resultFile,
@@ -251,9 +295,27 @@ public final class BenchCommand implements ToolCommand {
         description = "Permit up to N missing files, of workers whose machines failed. Default: 0.")
     private int maxMissingCount;
 
+    @Option(
+        names = "--monitor",
+        paramLabel = "FILE",
+        description = "A file of 'bench monitor'. Repeatable.")
+    private List<Path> monitorFiles = new ArrayList<>();
+
+    @Option(names = "--setup", paramLabel = "FILE", description = "The output of 'setup --json'.")
+    private @Nullable Path setupFile;
+
     @Override
     public Integer call() throws IOException {
-      return printReport(DistributedBench.merge(resultFiles, maxMissingCount), output);
+      List<MonitorFile> monitors = new ArrayList<>();
+      for (Path file : monitorFiles) {
+        monitors.add(MonitorFile.read(file));
+      }
+      List<Phase> setupPhases =
+          setupFile == null
+              ? List.of()
+              : JsonCodec.read(Files.readAllBytes(setupFile), Setup.Result.class).phases();
+      return printReport(
+          DistributedBench.merge(resultFiles, maxMissingCount, monitors, setupPhases), output);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.harness.echo;
 
+import dev.genlock.client.ReadTiming;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
@@ -28,6 +29,39 @@ final class EchoClient implements Target.ReadClient, Target.WriteClient, FrameHa
   private @Nullable Connection connection;
   private byte[] request = new byte[0];
 
+  /** An echo has no queue, no second attempt and no work at the server. */
+  private record RoundTrip(Address server, long startNanos, long endNanos) implements ReadTiming {
+    @Override
+    public long getStartNanos() {
+      return startNanos;
+    }
+
+    @Override
+    public long getQueueNanos() {
+      return 0;
+    }
+
+    @Override
+    public long getEarlierAttemptNanos() {
+      return 0;
+    }
+
+    @Override
+    public long getNetworkNanos() {
+      return endNanos - startNanos;
+    }
+
+    @Override
+    public long getStoreNanos() {
+      return 0;
+    }
+
+    @Override
+    public Address findSlowestStore() {
+      return server;
+    }
+  }
+
   EchoClient(
       Network network,
       Address address,
@@ -44,6 +78,7 @@ final class EchoClient implements Target.ReadClient, Target.WriteClient, FrameHa
   @Override
   public void read(CheckedRead call) {
     readMessageCount.increment();
+    long startNanos = loop.getNanoTime();
     var _ =
         exchangeFrames(sizes.getRequestBytes(call), sizes.getReplyBytes(call))
             .whenComplete(
@@ -51,6 +86,7 @@ final class EchoClient implements Target.ReadClient, Target.WriteClient, FrameHa
                   if (error instanceof GenlockException failure) {
                     call.onFailure(failure);
                   } else {
+                    call.onTiming(new RoundTrip(address, startNanos, loop.getNanoTime()));
                     call.completeWithoutValues();
                   }
                 });

@@ -1,7 +1,9 @@
 package dev.genlock.harness.load;
 
+import dev.genlock.client.ReadTiming;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.harness.breakdown.LatencyTable;
 import dev.genlock.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,7 @@ public final class PoissonDriver {
   private final Operation operation;
   private final @Nullable Window[] windows;
   private final Runnable startDueCalls = this::startDueCalls;
+  private final LatencyTable measuredReads = new LatencyTable();
   private long nextNanos;
   private int windowIndex;
 
@@ -91,6 +94,16 @@ public final class PoissonDriver {
     List<CompletableFuture<CallStatistics>> parts =
         drivers.stream().map(driver -> driver.getStatistics(index)).toList();
     return CallStatistics.sum(parts.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Returns the timed calls of all windows but the warm-up. Thread-safe, and blocks. */
+  public static LatencyTable collectLatencyTable(List<PoissonDriver> drivers) {
+    LatencyTable total = new LatencyTable();
+    for (PoissonDriver driver : drivers) {
+      CompletableFuture.runAsync(() -> total.add(driver.measuredReads), driver.loop::execute)
+          .join();
+    }
+    return total;
   }
 
   private void pollWindow(int index, CompletableFuture<CallStatistics> result) {
@@ -181,8 +194,19 @@ public final class PoissonDriver {
     }
 
     public void recordSuccess() {
+      recordSuccess(null);
+    }
+
+    /** Returns the time of the completion. */
+    public long recordSuccess(@Nullable ReadTiming timing) {
+      long nowNanos = loop.getNanoTime();
       window.pendingCount--;
-      window.statistics.recordSuccess(loop.getNanoTime() - scheduledNanos);
+      window.statistics.recordSuccess(nowNanos - scheduledNanos);
+      if (timing != null && window != windows[0]) {
+        measuredReads.recordRead(
+            nowNanos - scheduledNanos, timing.getStartNanos() - scheduledNanos, timing);
+      }
+      return nowNanos;
     }
 
     public void recordFailure(Throwable error) {

@@ -12,7 +12,8 @@ class WorkerResultFormatTest {
   @Test
   void mergesAResultOfFormatVersionOne() throws IOException {
     BenchReport report =
-        DistributedBench.merge(List.of(Path.of("src/test/resources/worker-result-v1.json")), 0);
+        DistributedBench.merge(
+            List.of(Path.of("src/test/resources/worker-result-v1.json")), 0, List.of(), List.of());
 
     assertThat(report.runs())
         .singleElement()

@@ -8,7 +8,7 @@ package dev.genlock.protocol.serving;
  * group:   u16 viewCount, u16 keyCount, view * viewCount, (u16 length, key) * keyCount
  * view:    u8 viewIndex, u8 maskWordCount, i64 maskWord * maskWordCount
  * reply:   u8 type, i32 requestId, u8 status, i64 epoch, i32 leaseMicros, i64 clusterTimeMicros,
- *          (i32 length, row) for each group, then each key, then each view,
+ *          i32 serviceMicros, (i32 length, row) for each group, then each key, then each view,
  *          with FLAG_DATA_VERSIONS: (i32 sourceId, i32 dataVersionId) * count, u16 count
  * </pre>
  *
@@ -17,7 +17,8 @@ package dev.genlock.protocol.serving;
  * all. A row has the tag of the generation and the selected features, in their order there. The
  * request's epoch is the newest that the client has seen; a node that is behind and cannot serve
  * the request renews its lease first. A row of length 0 does not exist. The reply is valid until
- * {@code leaseMicros} after the client sent the request.
+ * {@code leaseMicros} after the client sent the request. {@code serviceMicros} is the time since
+ * the node took the request from its socket.
  *
  * <p>A reply whose status is not {@link #STATUS_OK} holds the wire number of an error code there,
  * the node's epoch, and UTF-8 text instead of rows. ROUTE_UNKNOWN asks the client to resolve the
@@ -52,7 +53,8 @@ public final class ReadFrames {
   public static final int REPLY_EPOCH_OFFSET = 6;
   public static final int REPLY_LEASE_OFFSET = 14;
   public static final int REPLY_CLUSTER_TIME_OFFSET = 18;
-  public static final int REPLY_HEADER_BYTES = 26;
+  public static final int REPLY_SERVICE_TIME_OFFSET = 26;
+  public static final int REPLY_HEADER_BYTES = 30;
 
   public static final byte STATUS_OK = 0;
 

@@ -84,6 +84,7 @@ final class DeferredReads {
     private final Principal principal;
     private final byte[] request;
     private final ReadExecutor.ReplySink destination;
+    private final long receivedNanos;
     private final Set<ShardState> awaitedShards = new HashSet<>();
     private final List<ShardState> pinnedShards = new ArrayList<>();
     private ServingView view = currentView.get();
@@ -101,6 +102,7 @@ final class DeferredReads {
       this.principal = principal;
       this.request = request;
       this.destination = destination;
+      receivedNanos = owner.getLoop().getNanoTime();
       executor = Objects.requireNonNull(executors.get(owner));
     }
 
@@ -108,7 +110,10 @@ final class DeferredReads {
       plan = executor.planner.addWaitingRequest(view, principal, this::sendReply, request);
       if (plan == ReadPlanner.Plan.PLANNED) {
         executor.execute(
-            view, request, () -> plan = executor.planner.checkRequest(0, this::isCaughtUp));
+            view,
+            request,
+            receivedNanos,
+            () -> plan = executor.planner.checkRequest(0, this::isCaughtUp));
       }
       if (!hasRenewed && awaitedShards.isEmpty() && needsNewerImage(plan, view, request, 0)) {
         awaitRenewal();
@@ -201,6 +206,7 @@ final class DeferredReads {
           owner.getLoop(),
           () -> {
             waitingBytes.addAndGet(-length);
+            ReadExecutor.putServiceTime(reply, 0, owner.getLoop().getNanoTime() - receivedNanos);
             destination.send(reply, 0, length);
           });
     }

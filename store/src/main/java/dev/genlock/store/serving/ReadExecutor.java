@@ -65,11 +65,12 @@ final class ReadExecutor {
   /**
    * Answers the planned requests.
    *
-   * @param pendingCheck runs {@link ReadPlanner#checkRequest} for each. No * other code may do
-   *     that, because a row that becomes pending is overwritten in place as soon as the reads that
-   *     had entered the table memory have left.
+   * @param receivedNanos when the first of them was taken from its socket
+   * @param pendingCheck runs {@link ReadPlanner#checkRequest} for each. No other code may do that,
+   *     because a row that becomes pending is overwritten in place as soon as the reads that had
+   *     entered the table memory have left.
    */
-  void execute(ServingView view, byte[] buffer, Runnable pendingCheck) {
+  void execute(ServingView view, byte[] buffer, long receivedNanos, Runnable pendingCheck) {
     if (planner.requestCount == 0) {
       return;
     }
@@ -130,6 +131,7 @@ final class ReadExecutor {
             (int) ((lease.deadlineNanos() - leaseNowNanos) / 1000));
         LittleEndian.putLong(
             output, start + ReadFrames.REPLY_CLUSTER_TIME_OFFSET, clusterTimeMicros);
+        putServiceTime(output, start, nowNanos - receivedNanos);
         sink.send(output, start, replyEnds[i] - start);
         if (!planner.isDiagnostic[i]
             && clusterTimeMicros - route.lastReadMicros.getPlain() > LAST_READ_RESOLUTION_MICROS) {
@@ -285,6 +287,11 @@ final class ReadExecutor {
     LittleEndian.putInt(frame, offset + ReadFrames.REQUEST_ID_OFFSET, requestId);
     frame[offset + ReadFrames.REPLY_STATUS_OFFSET] = status;
     LittleEndian.putLong(frame, offset + ReadFrames.REPLY_EPOCH_OFFSET, epoch);
+  }
+
+  static void putServiceTime(byte[] reply, int offset, long serviceNanos) {
+    LittleEndian.putInt(
+        reply, offset + ReadFrames.REPLY_SERVICE_TIME_OFFSET, (int) (serviceNanos / 1000));
   }
 
   private void reserveOutput(int length) {

@@ -25,6 +25,7 @@ final class ReadQueue {
   private final int[] offsets = new int[senders.length + 1];
   private final int[] plannedRequests = new int[senders.length];
   private int requestCount;
+  private long firstReceivedNanos;
   private boolean passEndScheduled;
 
   ReadQueue(EventLoop loop, ReadExecutor executor, Supplier<ServingView> currentView) {
@@ -36,6 +37,9 @@ final class ReadQueue {
   void add(ClientConnection sender, byte[] frame, int offset, int length) {
     if (requestCount == senders.length || length > BUFFER_BYTES - offsets[requestCount]) {
       answerRequests(buffer);
+    }
+    if (requestCount == 0) {
+      firstReceivedNanos = loop.getNanoTime();
     }
     senders[requestCount++] = sender;
     if (length > BUFFER_BYTES) {
@@ -88,7 +92,7 @@ final class ReadQueue {
       }
     }
     planner.prefetchTables();
-    executor.execute(view, frames, () -> checkPendingKeys(view, frames));
+    executor.execute(view, frames, firstReceivedNanos, () -> checkPendingKeys(view, frames));
     return next;
   }
 

@@ -115,7 +115,7 @@ class FeatureSelectionTest {
     if (plan != ReadPlanner.Plan.PLANNED) {
       return plan.errorCode.getWireNumber();
     }
-    executor.execute(view, request.array(), () -> {});
+    executor.execute(view, request.array(), 0, () -> {});
     return reply[ReadFrames.REPLY_STATUS_OFFSET];
   }
 
