@@ -144,6 +144,7 @@ public final class Genlock {
     commandLine
         .registerConverter(Address.class, Address::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setAllowSubcommandsAsOptionParameters(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setExecutionStrategy(Genlock::executeCommand)

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Some processes, and the CPUs on which the first may run. The counters come from Linux's {@code
  * /proc}, and those of the CPUs include other processes.
  *
- * @param name for a store node, its address as clients know it
+ * @param name for a store node, its address or host as clients know it
  */
 public record Machine(String role, String name, List<Integer> cpus, List<Long> pids) {
   private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");

@@ -49,7 +49,7 @@ public record SlowReads(
   static SlowReads analyze(List<LatencyTable.Share> shares, Map<String, MachineUsage> machines) {
     List<MachineUsage.Fractions> measured =
         shares.stream()
-            .map(share -> machines.get(share.name()))
+            .map(share -> findUsage(machines, share.name()))
             .filter(Objects::nonNull)
             .map(MachineUsage::fractions)
             .toList();
@@ -58,7 +58,7 @@ public record SlowReads(
     List<Entry> entries = new ArrayList<>();
     Map<Cause, Double> fractionsByCause = new EnumMap<>(Cause.class);
     for (LatencyTable.Share share : shares) {
-      MachineUsage usage = machines.get(share.name());
+      MachineUsage usage = findUsage(machines, share.name());
       Cause cause =
           usage == null || mean == null
               ? Cause.UNMEASURED
@@ -81,6 +81,11 @@ public record SlowReads(
             .mapToDouble(Entry::slowFraction)
             .sum(),
         fractionsByCause);
+  }
+
+  /** A server's machine is named by its address, or else by its host. */
+  private static @Nullable MachineUsage findUsage(Map<String, MachineUsage> machines, String name) {
+    return machines.getOrDefault(name, machines.get(name.replaceFirst(":\\d+$", "")));
   }
 
   private static Cause findCause(

@@ -18,7 +18,10 @@ final class MonitorCommand implements Callable<Void> {
   @Option(names = "--role", required = true, description = "The report's line, such as store.")
   private String role;
 
-  @Option(names = "--name", required = true, description = "For a store node, its HOST:PORT.")
+  @Option(
+      names = "--name",
+      required = true,
+      description = "The machine's host as clients know it, or a store node's HOST:PORT.")
   private String name;
 
   @Option(
