@@ -271,6 +271,14 @@ public final class FeatureReader implements AutoCloseable {
   }
 
   /**
+   * Returns the deployment's active manifest and model version as last heard. A server that loads
+   * models by version polls this, which costs no request.
+   */
+  public ActiveModel getActiveModel() {
+    return ActiveModel.fromRoute(binding.route.state);
+  }
+
+  /**
    * Calls {@code listener} on the client's loop with the id of the deployment's active manifest,
    * once now and again whenever it changes, until the reader is closed.
    */

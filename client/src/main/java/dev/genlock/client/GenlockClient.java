@@ -220,13 +220,18 @@ public final class GenlockClient implements AutoCloseable {
 
   /** Returns the deployment's active manifest or null, also if {@code manifestId} is revoked. */
   public @Nullable String findActiveManifestId(String deployment, String manifestId) {
+    return getActiveModel(deployment, manifestId).manifestId();
+  }
+
+  /** Like {@link #findActiveManifestId}, with the model version. */
+  public ActiveModel getActiveModel(String deployment, String manifestId) {
     Names.checkName("deployment", deployment);
     RouteKey key = new RouteKey(deployment, manifestId);
     RouteState state =
         context.await(
             () ->
                 context.submit(ErrorCode.UNAVAILABLE, future -> engine.resolveRoute(key, future)));
-    return state.activeManifestId();
+    return ActiveModel.fromRoute(state);
   }
 
   /** Opens a reader of all features of one generation. It is for debugging: nothing pins them. */

@@ -74,7 +74,16 @@ final class WarmupNode implements Network, Connection {
     if (key.manifestId().equals(activeId)) {
       List<Integer> numbers = manifest.requestViews().stream().map(RequestBinding::number).toList();
       return new RouteState(
-          key, epoch, activeId, -1, RouteState.View.listTrained(manifest), numbers, null, null);
+          key,
+          epoch,
+          activeId,
+          -1,
+          RouteState.View.listTrained(manifest),
+          numbers,
+          null,
+          null,
+          null,
+          null);
     }
     RouteState.Refusal refusal = new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, "revoked");
     return new RouteState(key, epoch, activeId, 0, List.of(), refusal)

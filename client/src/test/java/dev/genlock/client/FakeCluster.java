@@ -207,7 +207,7 @@ final class FakeCluster implements Network {
       RouteState replacement =
           admittedRoutes.containsKey(activeKey) ? describeRoute(activeKey) : null;
       return new RouteState(
-          key, epoch, activeManifestId, 0, List.of(), List.of(), refusal, replacement);
+          key, epoch, activeManifestId, 0, List.of(), List.of(), refusal, replacement, null, null);
     }
     List<RouteState.View> served = new ArrayList<>();
     for (int viewId : route.viewIds()) {
@@ -216,7 +216,16 @@ final class FakeCluster implements Network {
       served.add(new RouteState.View(view.number(), view.fingerprint(), view.keyspaceId()));
     }
     return new RouteState(
-        key, epoch, activeManifestId, route.id(), served, route.requestViewNumbers(), null, null);
+        key,
+        epoch,
+        activeManifestId,
+        route.id(),
+        served,
+        route.requestViewNumbers(),
+        null,
+        null,
+        null,
+        null);
   }
 
   <T> List<T> listRequests(Class<T> type) {

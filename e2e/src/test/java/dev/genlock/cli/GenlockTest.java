@@ -129,7 +129,7 @@ class GenlockTest {
 
   @Test
   void promotionPrintsItsWarnings() {
-    var deployment = new RolloutReply.Deployment("eta", "m1", List.of());
+    var deployment = new RolloutReply.Deployment("eta", "m1", List.of(), null, null);
     replyBody =
         Output.MAPPER.writeValueAsString(
             new RolloutReply(7, List.of(deployment), List.of("deployment eta is unchanged")));

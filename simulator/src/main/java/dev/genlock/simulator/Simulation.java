@@ -16,6 +16,7 @@ import dev.genlock.harness.scenario.DataSettings;
 import dev.genlock.harness.scenario.Scenario;
 import dev.genlock.harness.scenario.ScenarioSchema;
 import dev.genlock.harness.scenario.ScenarioSettings;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.simulator.machine.Scheduler;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -262,6 +263,8 @@ public final class Simulation {
     scheduler.trace(operation.caller(), operation::toString);
     String kind =
         switch (operation.call()) {
+          case Admin _ when operation.caller().equals(HistoryReply.REGISTRY_CALLER) ->
+              "AutomaticRollback";
           case Admin admin -> admin.request().getClass().getSimpleName();
           case Call call -> call.getClass().getSimpleName();
         };

@@ -40,6 +40,7 @@ class SimulationTest {
     assertThat(summary.coverage())
         .containsKeys(
             "roster.failover",
+            "call.AutomaticRollback.OK",
             "roster.cold_recovery",
             "roster.cache_joined",
             "roster.delayed_replica_joined",

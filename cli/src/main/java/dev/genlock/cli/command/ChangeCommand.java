@@ -70,6 +70,12 @@ public abstract class ChangeCommand extends GatewayCommand {
   /** Fetches {@code path} until {@code isFinal}. {@code outageContext} starts a timeout's error. */
   protected final JsonNode pollUntil(String path, Predicate<JsonNode> isFinal, String outageContext)
       throws InterruptedException {
+    return pollUntil(path, POLL_INTERVAL, isFinal, outageContext);
+  }
+
+  protected final JsonNode pollUntil(
+      String path, Duration interval, Predicate<JsonNode> isFinal, String outageContext)
+      throws InterruptedException {
     long lastReplyNanos = System.nanoTime();
     while (true) {
       try {
@@ -86,7 +92,7 @@ public abstract class ChangeCommand extends GatewayCommand {
           throw error.withContext(outageContext);
         }
       }
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(interval);
     }
   }
 

@@ -1,13 +1,24 @@
 package dev.genlock.cli.rollout;
 
+import dev.genlock.cli.command.GatewayClient;
+import dev.genlock.cli.command.Output;
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.protocol.admin.WatchStatus;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** Promotes deployments to manifests, or routes to a view generation. */
 @Command(
@@ -20,6 +31,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class PromoteCommand extends RolloutCommand {
   private static final String PATH = "/v1/promotions";
+  private static final Duration WATCH_POLL_INTERVAL = Duration.ofSeconds(1);
 
   @Parameters(
       arity = "1..*",
@@ -34,6 +46,33 @@ public final class PromoteCommand extends RolloutCommand {
       description = "With VIEW@N, move only these deployments.")
   private @Nullable List<String> deployments;
 
+  @Option(
+      names = "--model",
+      paramLabel = "VERSION",
+      description =
+          "The model's version. A new one is a step of its own for rollback, even with the same manifest.")
+  private @Nullable String model;
+
+  @Option(
+      names = "--watch",
+      paramLabel = "DURATION",
+      description =
+          "Have the cluster check the served values for this long, and roll back by itself.")
+  private @Nullable String watch;
+
+  @Option(
+      names = "--max-missing-fraction",
+      paramLabel = "F",
+      description =
+          "With --watch, roll back if more than this share of any feature's values is not PRESENT.")
+  private @Nullable Double maxMissingFraction;
+
+  @Option(
+      names = "--wait",
+      description =
+          "With --watch, wait for its outcome, and exit with 1 if the limit was exceeded.")
+  private boolean waitsForWatch;
+
   @Mixin private CoverageOption coverage;
 
   @Override
@@ -43,21 +82,78 @@ public final class PromoteCommand extends RolloutCommand {
   }
 
   @Override
-  protected void execute() {
+  protected void execute() throws InterruptedException {
+    if ((watch == null) != (maxMissingFraction == null) || (waitsForWatch && watch == null)) {
+      throw createUsageError(
+          "--watch and --max-missing-fraction need each other, and --wait needs both");
+    }
+    Duration duration = watch == null ? null : Durations.parse(watch);
+    RolloutReply reply;
     if (targets.size() == 1 && targets.getFirst().matches("[^=]*@[^=]*")) {
+      if (model != null) {
+        throw createUsageError("--model applies only to the form 'promote DEPLOYMENT=MANIFEST'");
+      }
       GenerationName view = GenerationName.parse(targets.getFirst());
-      runRollout(
-          PATH,
-          new AdminRequest.PromoteView(
-              view.name(), view.number(), deployments, coverage.minCoverage),
-          "promote " + view);
+      reply =
+          runRollout(
+              PATH,
+              new AdminRequest.PromoteView(
+                  view.name(),
+                  view.number(),
+                  deployments,
+                  coverage.minCoverage,
+                  duration,
+                  maxMissingFraction),
+              "promote " + view);
     } else if (deployments != null) {
       throw createUsageError("--deployment applies only to the form 'promote VIEW@N'");
     } else {
-      runRollout(
-          PATH,
-          new AdminRequest.PromoteDeployments(resolveManifestIds(targets), coverage.minCoverage),
-          "promote");
+      reply =
+          runRollout(
+              PATH,
+              new AdminRequest.PromoteDeployments(
+                  resolveManifestIds(targets),
+                  coverage.minCoverage,
+                  model,
+                  duration,
+                  maxMissingFraction),
+              "promote");
     }
+    if (waitsForWatch && !dryRun) {
+      for (RolloutReply.Deployment deployment : reply.deployments()) {
+        waitForWatch(deployment.name(), reply.epoch());
+      }
+    }
+  }
+
+  /** Throws CONFLICT if the watch finds too many missing values, or another command ends it. */
+  private void waitForWatch(String deployment, long epoch) throws InterruptedException {
+    WatchStatus outcome =
+        findWatch(
+            pollUntil(
+                "/v1/status?deployment=" + GatewayClient.encode(deployment),
+                WATCH_POLL_INTERVAL,
+                status -> {
+                  WatchStatus current = findWatch(status, epoch);
+                  return current == null || !current.state().isActive();
+                },
+                "the watch goes on in the cluster"),
+            epoch);
+    if (outcome == null) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "another command has ended the watch of deployment %s; see 'genlock history %1$s'"
+              .formatted(deployment));
+    } else if (outcome.state() == PromotionWatch.State.ROLLED_BACK
+        || outcome.state() == PromotionWatch.State.ROLLBACK_REFUSED) {
+      throw new GenlockException(ErrorCode.CONFLICT, deployment + ": " + outcome.formatText());
+    }
+    output.printMessage(deployment + ": " + outcome.formatText());
+  }
+
+  private static @Nullable WatchStatus findWatch(JsonNode status, long epoch) {
+    WatchStatus current =
+        Output.MAPPER.treeToValue(status, StatusReply.class).deployments().getFirst().watch();
+    return current != null && current.epoch() == epoch ? current : null;
   }
 }

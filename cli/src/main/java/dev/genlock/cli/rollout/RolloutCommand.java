@@ -32,7 +32,7 @@ abstract class RolloutCommand extends ChangeCommand {
       description = "How long to wait for a source generation that is behind. Default: 20s.")
   private @Nullable String timeout;
 
-  final void runRollout(String path, Object request, String description) {
+  final RolloutReply runRollout(String path, Object request, String description) {
     Object body = request;
     if (!unregisteredManifests.isEmpty()) {
       body =
@@ -50,7 +50,9 @@ abstract class RolloutCommand extends ChangeCommand {
     } finally {
       notice.interrupt();
     }
-    printReply(reply, RolloutReply.class, routes -> formatRoutes(description, routes));
+    RolloutReply routes = Output.MAPPER.treeToValue(reply, RolloutReply.class);
+    output.printResult(reply, () -> formatRoutes(description, routes));
+    return routes;
   }
 
   /** Prints what a slow command is waiting for, which a dry run without a wait finds out. */
@@ -109,15 +111,24 @@ abstract class RolloutCommand extends ChangeCommand {
           .strip();
     }
     TextTable table = new TextTable("DEPLOYMENT", "MANIFEST", "STATE", "PROCESSES");
+    StringBuilder notes = new StringBuilder();
     for (RolloutReply.Deployment deployment : reply.deployments()) {
       for (RolloutReply.ManifestUse manifest : deployment.manifests()) {
         String inactiveState = manifest.admitted() ? "admitted" : "revoked";
         String state = manifest.id().equals(deployment.activeManifest()) ? "active" : inactiveState;
         table.addRow(deployment.name(), manifest.id(), state, manifest.processCount());
       }
+      if (deployment.activeModel() != null) {
+        notes.append(
+            "\n%s: model %s is active".formatted(deployment.name(), deployment.activeModel()));
+      }
+      if (deployment.watch() != null) {
+        notes.append("\n%s: %s".formatted(deployment.name(), deployment.watch().formatText()));
+      }
     }
     return formatOutcome(description, reply.epoch())
         + (table.isEmpty() ? "" : "\n" + table)
+        + notes
         + formatWarnings(reply.warnings());
   }
 

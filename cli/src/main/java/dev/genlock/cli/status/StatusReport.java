@@ -130,8 +130,20 @@ final class StatusReport {
             manifest.processCount(),
             String.join(",", manifest.generations()));
       }
+      if (deployment.activeModel() != null) {
+        notes.add("%s: model %s is active".formatted(deployment.name(), deployment.activeModel()));
+      }
+      if (deployment.watch() != null) {
+        notes.add(deployment.name() + ": " + deployment.watch().formatText());
+      }
       if (deployment.canRollBack()) {
-        notes.add(deployment.name() + ": can roll back to " + deployment.rollbackManifest());
+        notes.add(
+            deployment.name()
+                + ": can roll back to "
+                + deployment.rollbackManifest()
+                + (deployment.rollbackModel() == null
+                    ? ""
+                    : ", model " + deployment.rollbackModel()));
       }
       deployment
           .rollbackRefusals()

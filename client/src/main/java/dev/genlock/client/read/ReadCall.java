@@ -67,6 +67,9 @@ public abstract class ReadCall implements ReadTiming {
   /** {@code request.time}, or NO_EVENT_TIME if the wall clock disagrees and no feature needs it. */
   long clusterTimeMicros;
 
+  /** Counts the values of request views. Null unless the call has finished under a watch. */
+  @Nullable MissingValueCounter requestValueCounter;
+
   private volatile int callbackClaimed;
   Phase phase = Phase.QUEUED;
   long startNanos;

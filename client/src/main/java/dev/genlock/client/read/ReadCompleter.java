@@ -69,6 +69,7 @@ public final class ReadCompleter {
     reporter
         .getRecorder(call.binding)
         .recordSuccess(call, plan, rowStatuses, nowNanos - call.startNanos);
+    reporter.watches.recordSuccess(call, plan, rowStatuses, nowNanos);
     vectorCount += call.vectorCount;
     rowCount += rowStatuses.length;
     for (byte status : rowStatuses) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * them. A report that fails is dropped. Loop only.
  */
 public final class ReadReporter {
-  private static final long INTERVAL_NANOS = 5_000_000_000L;
+  static final long INTERVAL_NANOS = 5_000_000_000L;
 
   /** Many readers' reports are spread out, so that they do not delay reads. */
   private static final long MESSAGE_GAP_NANOS = 10_000_000L;
@@ -32,9 +32,11 @@ public final class ReadReporter {
   private final Map<RouteKey, ReadRecorder> unopenedRoutes = new HashMap<>();
   private Supplier<@Nullable NodeLink> linkFinder = () -> null;
   private boolean scheduled;
+  final WatchReporter watches;
 
   ReadReporter(ClientContext context) {
     this.context = context;
+    watches = new WatchReporter(context, () -> linkFinder.get());
   }
 
   public void setLinkFinder(Supplier<@Nullable NodeLink> finder) {
@@ -72,6 +74,7 @@ public final class ReadReporter {
 
   /** Sends what is left, before the client closes. */
   public void flushReports() {
+    watches.sendReports();
     while (!reports.isEmpty()) {
       sendMessage(reports.size());
     }

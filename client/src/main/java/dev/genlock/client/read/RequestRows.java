@@ -4,6 +4,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.FeatureStatus;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a finished read that has request views. Each such view follows the key groups as one
@@ -23,6 +24,7 @@ public final class RequestRows {
   final int vectorCount;
   final long timeMicros;
   private final byte[][] requestValues;
+  private final @Nullable MissingValueCounter counter;
   private volatile boolean isComputed;
 
   // Guarded by this.
@@ -34,6 +36,7 @@ public final class RequestRows {
     vectorCount = call.vectorCount;
     timeMicros = call.clusterTimeMicros;
     requestValues = call.requestValues;
+    counter = call.requestValueCounter;
     int addedCount = plan.readPlan.requests.length * vectorCount;
     lookupsByVector = Arrays.copyOf(call.lookupsByVector, call.lookupsByVector.length + addedCount);
     rowOffsets = Arrays.copyOf(call.rowOffsets, call.rowOffsets.length + addedCount);
@@ -81,6 +84,9 @@ public final class RequestRows {
         index < lookupsByVector.length;
         index++) {
       lookupsByVector[index].reply = buffer;
+    }
+    if (counter != null) {
+      counter.countVectors(vectorCount, lookupsByVector, rowOffsets, rowStatuses);
     }
     isComputed = true;
   }

@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,36 @@ import org.jspecify.annotations.Nullable;
  * The admitted manifests of one deployment.
  *
  * @param activeManifestId null until the first promotion
+ * @param activeModel the model version that was promoted with the active manifest, or null
+ * @param watch null unless the last promotion was watched, and no caller has rolled back since
  */
-public record Deployment(String name, @Nullable String activeManifestId, List<Route> routes) {
+public record Deployment(
+    String name,
+    @Nullable String activeManifestId,
+    List<Route> routes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PromotionWatch watch) {
+  public Deployment(String name, @Nullable String activeManifestId, List<Route> routes) {
+    this(name, activeManifestId, routes, null, null);
+  }
+
+  public Deployment withRoutes(List<Route> newRoutes) {
+    return new Deployment(name, activeManifestId, newRoutes, activeModel, watch);
+  }
+
+  public Deployment withActive(@Nullable String manifestId, @Nullable String model) {
+    return new Deployment(name, manifestId, routes, model, watch);
+  }
+
+  public Deployment withWatch(@Nullable PromotionWatch newWatch) {
+    return new Deployment(name, activeManifestId, routes, activeModel, newWatch);
+  }
+
+  /** Returns the watch if it may still roll the deployment back, and otherwise null. */
+  public @Nullable PromotionWatch findActiveWatch() {
+    return watch != null && watch.state().isActive() ? watch : null;
+  }
+
   public @Nullable Route findRoute(String manifestId) {
     for (Route route : routes) {
       if (route.manifestId().equals(manifestId)) {

@@ -21,8 +21,13 @@ public record DeploymentDelta(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Edit> edits) {
   public static final DeploymentDelta EMPTY = new DeploymentDelta(List.of(), List.of(), List.of());
 
-  /** The new active manifest of a deployment, and the change to its routes. */
-  public record Edit(String name, @Nullable String activeManifestId, RouteChanges routes) {}
+  /** The change to the routes of a deployment, and the new values of its other components. */
+  public record Edit(
+      String name,
+      @Nullable String activeManifestId,
+      RouteChanges routes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PromotionWatch watch) {}
 
   /** The stored form of a whole image has no {@code edits}. */
   public DeploymentDelta {
@@ -47,7 +52,12 @@ public record DeploymentDelta(
         added.add(after);
       } else {
         edits.add(
-            new Edit(after.name(), after.activeManifestId(), RouteChanges.between(before, after)));
+            new Edit(
+                after.name(),
+                after.activeManifestId(),
+                RouteChanges.between(before, after),
+                after.activeModel(),
+                after.watch()));
       }
     }
     return new DeploymentDelta(added, changes.removed(), edits);
@@ -60,7 +70,10 @@ public record DeploymentDelta(
       Deployment before = Objects.requireNonNull(older.get(edit.name));
       List<Route> routes = edit.routes.applyTo(before.routes());
       result =
-          result.plus(before.name(), new Deployment(before.name(), edit.activeManifestId, routes));
+          result.plus(
+              before.name(),
+              new Deployment(
+                  before.name(), edit.activeManifestId, routes, edit.activeModel, edit.watch));
     }
     return result;
   }

@@ -238,6 +238,15 @@ public final class RowLayout {
     return (row[offset + headerSize + (column >>> 3)] & (1 << (column & 7))) != 0;
   }
 
+  /** Returns whether any column {@link #isNull}. */
+  public boolean hasNull(byte[] row, int offset) {
+    int bits = 0;
+    for (int index = (types.length - 1) >> 3; index >= 0; index--) {
+      bits |= row[offset + headerSize + index];
+    }
+    return bits != 0;
+  }
+
   public boolean isError(byte[] row, int offset, int column) {
     return isNull(row, offset, column) && row[offset + getMarkerOffset(column)] == ERROR_MARKER;
   }

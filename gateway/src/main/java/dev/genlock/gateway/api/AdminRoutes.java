@@ -15,6 +15,7 @@ import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,9 @@ public final class AdminRoutes {
       @Nullable String view,
       @Nullable Integer generation,
       @Nullable Double minCoverage,
+      @Nullable String model,
+      @Nullable Duration watch,
+      @Nullable Double maxMissingFraction,
       @Nullable List<JsonNode> manifests) {}
 
   private record DeclarationBody(
@@ -306,8 +310,16 @@ public final class AdminRoutes {
       deployments.forEach((name, id) -> manifestIds.put(requireText(name), requireText(id)));
       return addManifests(
           request,
-          new AdminRequest.PromoteDeployments(manifestIds, body.minCoverage()),
+          new AdminRequest.PromoteDeployments(
+              manifestIds,
+              body.minCoverage(),
+              body.model(),
+              body.watch(),
+              body.maxMissingFraction()),
           body.manifests());
+    }
+    if (body.model() != null) {
+      throw invalidArgument("the fields view and model are mutually exclusive");
     }
     GenerationName view =
         new GenerationName(
@@ -320,7 +332,13 @@ public final class AdminRoutes {
     }
     return addManifests(
         request,
-        new AdminRequest.PromoteView(view.name(), view.number(), names, body.minCoverage()),
+        new AdminRequest.PromoteView(
+            view.name(),
+            view.number(),
+            names,
+            body.minCoverage(),
+            body.watch(),
+            body.maxMissingFraction()),
         body.manifests());
   }
 

@@ -10,6 +10,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.genlock.client.ActiveModel;
 import dev.genlock.client.CorrectionToken;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
@@ -171,17 +172,21 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     return readers.findReader(id.getDeployment(), id.getManifestId(), selection, mayBlock);
   }
 
+  private static DescribeReaderResponse.Builder describeActiveModel(ActiveModel model) {
+    return DescribeReaderResponse.newBuilder()
+        .setActiveManifestId(Objects.requireNonNullElse(model.manifestId(), ""))
+        .setActiveModel(Objects.requireNonNullElse(model.version(), ""));
+  }
+
   private DescribeReaderResponse createDescription(
       GrpcCalls.Call call, DescribeReaderRequest request) {
     ReaderId id = request.getReader();
     if (request.getActiveManifestOnly()) {
       FeatureReader cached = findReader(call, id, false);
-      String activeId =
-          cached != null
-              ? cached.getActiveManifestId()
-              : client.findActiveManifestId(id.getDeployment(), id.getManifestId());
-      return DescribeReaderResponse.newBuilder()
-          .setActiveManifestId(Objects.requireNonNullElse(activeId, ""))
+      return describeActiveModel(
+              cached != null
+                  ? cached.getActiveModel()
+                  : client.getActiveModel(id.getDeployment(), id.getManifestId()))
           .build();
     }
     FeatureReader reader = Objects.requireNonNull(findReader(call, id, true));
@@ -191,10 +196,9 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       client.openReader(id.getDeployment(), reader.getManifest()).close();
     }
     DescribeReaderResponse.Builder response =
-        DescribeReaderResponse.newBuilder()
+        describeActiveModel(reader.getActiveModel())
             .addAllFeatures(packers.get(reader).getDescriptions())
-            .setServesHttpReads(true)
-            .setActiveManifestId(Objects.requireNonNullElse(reader.getActiveManifestId(), ""));
+            .setServesHttpReads(true);
     for (KeyColumn key : reader.getKeyColumns()) {
       response.addKeysBuilder().setName(key.name()).setType(key.type().getTypeName());
     }

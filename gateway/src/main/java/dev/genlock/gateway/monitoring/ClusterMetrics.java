@@ -69,6 +69,17 @@ final class ClusterMetrics {
     gauges.put(
         MultiGauge.builder("genlock.deployment.rollback.refused").register(meters),
         ClusterMetrics::listRollbackRefusals);
+    addGauge(
+        "genlock.deployment.watch",
+        status ->
+            status.deployments().stream().filter(deployment -> deployment.watch() != null).toList(),
+        deployment ->
+            Tags.of(
+                "deployment",
+                deployment.name(),
+                "state",
+                Objects.requireNonNull(deployment.watch()).state().name()),
+        _ -> 1);
     addReadGauge("calls", StatusReply.Reads::callCount);
     addReadGauge("failures", StatusReply.Reads::failureCount);
     addReadGauge("p50.seconds", reads -> reads.p50Millis() / 1000);
@@ -97,11 +108,9 @@ final class ClusterMetrics {
   /** Omits the statuses that did not occur, which would be most of the series. */
   private static List<MultiGauge.Row<Number>> listStatusRatios(StatusReply status) {
     List<MultiGauge.Row<Number>> rows = new ArrayList<>();
-    for (StatusReply.Deployment deployment : status.deployments()) {
-      StatusReply.Reads reads = deployment.reads();
-      for (StatusReply.ViewReads view :
-          reads == null ? List.<StatusReply.ViewReads>of() : reads.views()) {
-        Tags tags = Tags.of("deployment", deployment.name(), "view", view.view());
+    for (ManifestReads manifest : listManifestReads(status)) {
+      for (StatusReply.ViewReads view : manifest.reads.views()) {
+        Tags tags = manifest.tags.and("view", view.view());
         view.rates()
             .forEach(
                 (valueStatus, rate) -> {
@@ -117,10 +126,25 @@ final class ClusterMetrics {
   private void addReadGauge(String name, ToDoubleFunction<StatusReply.Reads> getValue) {
     addGauge(
         "genlock.deployment.recent.read." + name,
-        status ->
-            status.deployments().stream().filter(deployment -> deployment.reads() != null).toList(),
-        deployment -> Tags.of("deployment", deployment.name()),
-        deployment -> getValue.applyAsDouble(Objects.requireNonNull(deployment.reads())));
+        ClusterMetrics::listManifestReads,
+        ManifestReads::tags,
+        manifest -> getValue.applyAsDouble(manifest.reads));
+  }
+
+  private record ManifestReads(Tags tags, StatusReply.Reads reads) {}
+
+  private static List<ManifestReads> listManifestReads(StatusReply status) {
+    List<ManifestReads> manifests = new ArrayList<>();
+    for (StatusReply.Deployment deployment : status.deployments()) {
+      deployment
+          .readsByManifest()
+          .forEach(
+              (id, reads) ->
+                  manifests.add(
+                      new ManifestReads(
+                          Tags.of("deployment", deployment.name(), "manifest", id), reads)));
+    }
+    return manifests;
   }
 
   /** Blocks for up to {@link #TIMEOUT_SECONDS}. */

@@ -32,6 +32,7 @@ public final class HistoryChecker {
     RouteTimeline timeline = new RouteTimeline(history);
     new EligibilityChecker(history, timeline, oracle, report).check();
     new RouteChecker(history, timeline, report).check();
+    new WatchChecker(history, timeline, report).check();
     new PipelineChecker(history, report).check();
     new LivenessChecker(history, report).check();
     return violations;

@@ -36,12 +36,17 @@ record RouteModel(
    *
    * @param routes the served generations of each admitted manifest
    * @param steps the promotions that can be undone, the oldest first
+   * @param model the active model version, or null
+   * @param watchedIds the manifests whose reads can cause an automatic rollback of the last step
    */
   record DeploymentState(
       @Nullable String activeManifestId,
       PSortedMap<String, List<GenerationName>> routes,
-      List<Step> steps) {
-    static final DeploymentState EMPTY = new DeploymentState(null, TreePMap.empty(), List.of());
+      List<Step> steps,
+      @Nullable String model,
+      PSet<String> watchedIds) {
+    static final DeploymentState EMPTY =
+        new DeploymentState(null, TreePMap.empty(), List.of(), null, HashTreePSet.empty());
 
     @Nullable ActiveRoute findActiveRoute() {
       return activeManifestId == null
@@ -55,12 +60,15 @@ record RouteModel(
           active == null
               ? replacedRoutes
               : replacedRoutes.plus(active.manifestId, active.generations);
-      return Stream.concat(steps.stream(), Stream.of(new Step(active, saved, HashTreePSet.empty())))
+      return Stream.concat(
+              steps.stream(), Stream.of(new Step(active, model, saved, HashTreePSet.empty())))
           .toList();
     }
   }
 
   record ActiveRoute(String manifestId, List<GenerationName> generations) {}
+
+  record ActiveModel(@Nullable ActiveRoute route, @Nullable String version) {}
 
   /**
    * What one promotion replaced.
@@ -69,6 +77,7 @@ record RouteModel(
    */
   record Step(
       @Nullable ActiveRoute active,
+      @Nullable String model,
       PSortedMap<String, List<GenerationName>> replacedRoutes,
       PSet<String> abandonedManifestIds) {
     boolean isAbandoned() {
@@ -81,7 +90,14 @@ record RouteModel(
               .filter(left -> left.generations.equals(replacedRoutes.get(left.manifestId)))
               .map(ActiveRoute::manifestId)
               .toList();
-      return new Step(active, replacedRoutes, abandonedManifestIds.plusAll(manifestIds));
+      return new Step(active, model, replacedRoutes, abandonedManifestIds.plusAll(manifestIds));
+    }
+
+    /** {@code leftModels} are those that a rollback has left, each with its route. */
+    Step abandonModels(List<ActiveModel> leftModels) {
+      return active != null && leftModels.contains(new ActiveModel(active, model))
+          ? abandon(List.of(active))
+          : this;
     }
   }
 
@@ -113,12 +129,14 @@ record RouteModel(
               deployments,
               stoppedGenerations.minus(new GenerationName(backfill.view(), backfill.generation())),
               interruptedGenerations);
-      case AdminRequest.Admit admit -> admit(admit.deployments(), false, getBindings);
+      case AdminRequest.Admit admit -> admit(admit.deployments(), null, getBindings);
       case AdminRequest.PromoteDeployments promotion ->
-          admit(promotion.deployments(), true, getBindings);
+          admit(promotion.deployments(), promotion, getBindings);
       case AdminRequest.PromoteView promotion -> {
         GenerationName generation = new GenerationName(promotion.view(), promotion.generation());
-        yield update(promotion.deployments(), (_, old) -> promote(old, generation, getBindings));
+        yield update(
+            promotion.deployments(),
+            (_, old) -> promote(old, generation, promotion.watch() != null, getBindings));
       }
       case AdminRequest.RevokeManifest revocation ->
           update(revocation.deployments(), (_, old) -> revoke(old, revocation.manifestId()));
@@ -144,7 +162,9 @@ record RouteModel(
   }
 
   private RouteModel admit(
-      Map<String, String> manifestIds, boolean activate, Function<String, Bindings> getBindings) {
+      Map<String, String> manifestIds,
+      AdminRequest.@Nullable PromoteDeployments promotion,
+      Function<String, Bindings> getBindings) {
     return update(
         manifestIds.keySet(),
         (name, old) -> {
@@ -153,15 +173,26 @@ record RouteModel(
               old.routes.containsKey(id)
                   ? old.routes
                   : old.routes.plus(id, getBindings.apply(id).getTrainedRoute());
-          if (!activate || id.equals(old.activeManifestId)) {
-            return new DeploymentState(old.activeManifestId, routes, old.steps);
+          if (promotion == null
+              || (id.equals(old.activeManifestId)
+                  && (promotion.model() == null || promotion.model().equals(old.model)))) {
+            return new DeploymentState(
+                old.activeManifestId, routes, old.steps, old.model, old.watchedIds);
           }
-          return new DeploymentState(id, routes, old.pushStep(TreePMap.empty()));
+          return new DeploymentState(
+              id,
+              routes,
+              old.pushStep(TreePMap.empty()),
+              promotion.model(),
+              promotion.watch() == null ? HashTreePSet.empty() : HashTreePSet.singleton(id));
         });
   }
 
   private static DeploymentState promote(
-      DeploymentState old, GenerationName generation, Function<String, Bindings> getBindings) {
+      DeploymentState old,
+      GenerationName generation,
+      boolean isWatched,
+      Function<String, Bindings> getBindings) {
     PSortedMap<String, List<GenerationName>> routes = old.routes;
     PSortedMap<String, List<GenerationName>> replaced = TreePMap.empty();
     for (Map.Entry<String, List<GenerationName>> entry : old.routes.entrySet()) {
@@ -179,12 +210,25 @@ record RouteModel(
     }
     return replaced.isEmpty()
         ? old
-        : new DeploymentState(old.activeManifestId, routes, old.pushStep(replaced));
+        : new DeploymentState(
+            old.activeManifestId,
+            routes,
+            old.pushStep(replaced),
+            old.model,
+            isWatched ? HashTreePSet.from(replaced.keySet()) : HashTreePSet.empty());
   }
 
   private static DeploymentState revoke(DeploymentState old, String manifestId) {
     String active = manifestId.equals(old.activeManifestId) ? null : old.activeManifestId;
-    return new DeploymentState(active, old.routes.minus(manifestId), old.steps);
+    ActiveRoute target = old.steps.isEmpty() ? null : old.steps.getLast().active;
+    return new DeploymentState(
+        active,
+        old.routes.minus(manifestId),
+        old.steps,
+        active == null ? null : old.model,
+        target != null && target.manifestId.equals(manifestId)
+            ? HashTreePSet.empty()
+            : old.watchedIds.minus(manifestId));
   }
 
   /**
@@ -194,6 +238,8 @@ record RouteModel(
   private static DeploymentState rollBack(DeploymentState old, boolean revoke) {
     List<ActiveRoute> leftRoutes = new ArrayList<>();
     List<ActiveRoute> leftInactiveRoutes = new ArrayList<>();
+    List<ActiveModel> leftModels = new ArrayList<>();
+    String model = old.model;
     ActiveRoute active = old.findActiveRoute();
     PSortedMap<String, List<GenerationName>> routes = old.routes;
     for (int index = old.steps.size() - 1; index >= 0; index--) {
@@ -201,6 +247,8 @@ record RouteModel(
       if (active != null) {
         leftRoutes.add(active);
       }
+      leftModels.add(new ActiveModel(active, model));
+      model = step.model;
       active = step.active;
       for (Map.Entry<String, List<GenerationName>> entry : step.replacedRoutes.entrySet()) {
         List<GenerationName> current = routes.get(entry.getKey());
@@ -217,7 +265,9 @@ record RouteModel(
       String activeId = active == null ? null : active.manifestId;
       PSortedMap<String, List<GenerationName>> restored =
           active == null ? routes : routes.plus(active.manifestId, active.generations);
-      if (Objects.equals(activeId, old.activeManifestId) && restored.equals(old.routes)) {
+      if (Objects.equals(activeId, old.activeManifestId)
+          && Objects.equals(model, old.model)
+          && restored.equals(old.routes)) {
         continue;
       }
       ActiveRoute replaced = old.findActiveRoute();
@@ -236,9 +286,12 @@ record RouteModel(
           restored = restored.minus(left.manifestId);
         }
       }
+      leftModels.removeIf(left -> Objects.equals(left.version, step.model));
       List<Step> steps =
-          old.steps.subList(0, index).stream().map(kept -> kept.abandon(abandonedRoutes)).toList();
-      return new DeploymentState(activeId, restored, steps);
+          old.steps.subList(0, index).stream()
+              .map(kept -> kept.abandon(abandonedRoutes).abandonModels(leftModels))
+              .toList();
+      return new DeploymentState(activeId, restored, steps, model, HashTreePSet.empty());
     }
     return old;
   }

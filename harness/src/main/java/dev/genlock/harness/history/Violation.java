@@ -26,6 +26,8 @@ public record Violation(Promise promise, String message, @Nullable Operation ope
     DATA_VERSION,
     /** A write reports the number of its rows that lost. */
     SUPERSEDED_COUNT,
+    /** The registry rolls back only a watched promotion, and only after reads under it. */
+    WATCH,
     /** Calls succeed once the faults have ended. */
     LIVENESS
   }

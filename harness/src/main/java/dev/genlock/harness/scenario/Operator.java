@@ -48,6 +48,7 @@ final class Operator implements Actor {
   private static final double ANY_COVERAGE = 0;
   private static final int MAX_MAINTAINED_GENERATIONS = 6;
   private static final Duration MAX_ROLLOUT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration WATCH_PAUSE = Duration.ofMillis(1500);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Caller caller;
@@ -55,6 +56,7 @@ final class Operator implements Actor {
   private final ScenarioSettings settings;
   private final boolean makesRandomChanges;
   private final Writer writer;
+  private final WatchedDeployment watched;
   private final Consumer<RouteKey> announceRoute;
   private final Map<View, Integer> generationCounts = new HashMap<>();
   private final List<Manifest> manifests = new ArrayList<>();
@@ -73,6 +75,7 @@ final class Operator implements Actor {
     this.settings = settings;
     this.announceRoute = announceRoute;
     writer = new Writer(caller, schema, settings, _ -> {});
+    watched = new WatchedDeployment(caller, schema.getDeployment(1), schema.getInitialFeatures());
   }
 
   /** Completes when the initial deployments are promoted. */
@@ -91,6 +94,7 @@ final class Operator implements Actor {
                     : caller.repeatUntil(
                         () ->
                             makeRandomChange()
+                                .thenCompose(_ -> watched.recordRollbacks())
                                 .thenCompose(_ -> caller.delayRandomly(settings.changeInterval()))
                                 .thenApply(_ -> stopped.getAsBoolean())));
   }
@@ -101,7 +105,7 @@ final class Operator implements Actor {
    */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
-    CompletableFuture<?> calls = CompletableFuture.completedFuture(null);
+    CompletableFuture<?> calls = watched.finishWatch();
     for (View view : schema.getViews()) {
       for (int number = 1; number <= getGenerationCount(view); number++) {
         GetView query = new GetView(view.name(), number);
@@ -165,7 +169,7 @@ final class Operator implements Actor {
     List<String> deployments =
         random.nextInt(4) == 0 ? listDeployments() : List.of(caller.pickElement(listDeployments()));
     Double minCoverage = random.nextInt(4) == 0 ? null : ANY_COVERAGE;
-    return switch (random.nextInt(21)) {
+    return switch (random.nextInt(24)) {
       case 0, 1, 2 -> applyNextGeneration(view);
       case 3, 4, 5, 6 -> createAndPromoteManifest(deployments, minCoverage);
       case 7 -> promoteManifest(deployments, pickManifest(), minCoverage);
@@ -178,6 +182,7 @@ final class Operator implements Actor {
       case 9, 10 -> promoteView(random.nextBoolean() ? null : deployments, minCoverage);
       case 11, 12, 13 -> rollBack(deployments);
       case 20 -> rollBackOntoSlowerStream(deployments);
+      case 21, 22, 23 -> promoteWithWatch();
       case 14 -> {
         Manifest manifest = pickManifest();
         List<String> targets =
@@ -312,12 +317,39 @@ final class Operator implements Actor {
     Map<String, String> manifestIds = new TreeMap<>();
     deployments.forEach(deployment -> manifestIds.put(deployment, manifest.id()));
     return caller
-        .callRollout(new PromoteDeployments(manifestIds, minCoverage), pickTimeout())
+        .callRollout(
+            new PromoteDeployments(manifestIds, minCoverage, pickModel(), null, null),
+            pickTimeout())
         .thenApply(
             reply -> {
               announceRoute.accept(new RouteKey(deployments.getFirst(), manifest.id()));
               return reply;
             });
+  }
+
+  /** Half of the watches then run undisturbed for a while, and the others meet the next change. */
+  private CompletableFuture<?> promoteWithWatch() {
+    Manifest manifest = pickManifest();
+    ViewBinding binding = caller.pickElement(manifest.views());
+    CompletableFuture<?> promotion =
+        caller.getRandom().nextInt(4) == 0
+            ? watched.promoteView(
+                binding.view(), binding.generations().getLast().number(), pickTimeout())
+            : watched.promoteManifest(manifest.id(), pickModel(), pickTimeout());
+    return promotion
+        .thenRun(() -> announceRoute.accept(new RouteKey(schema.getDeployment(1), manifest.id())))
+        .thenCompose(
+            _ ->
+                caller.delayRandomly(
+                    caller.getRandom().nextBoolean() ? WATCH_PAUSE : POLL_INTERVAL));
+  }
+
+  /**
+   * Returns null or one of few versions, so that rollbacks meet models that an earlier one left.
+   */
+  private @Nullable String pickModel() {
+    int number = caller.getRandom().nextInt(4);
+    return number == 0 ? null : "v" + number;
   }
 
   private CompletableFuture<?> promoteView(

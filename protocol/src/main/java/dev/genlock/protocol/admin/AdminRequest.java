@@ -68,6 +68,17 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /** A rollout that a rollback can undo. It has both {@link #watch} and its limit, or neither. */
+  sealed interface Promotion extends Rollout {
+    /** Returns for how long the registry checks the values that are read afterwards. */
+    @Nullable Duration watch();
+
+    /**
+     * Returns the share of a feature's values that may be missing without an automatic rollback.
+     */
+    @Nullable Double maxMissingFraction();
+  }
+
   /** The YAML or JSON text of a definition file, and the name that errors cite. */
   record DefinitionFile(String name, String text) {}
 
@@ -172,11 +183,23 @@ public sealed interface AdminRequest<R> {
   /**
    * Makes manifests active, and creates missing deployments. As {@link Admit}, but a null {@code
    * minCoverage} means 0.9.
+   *
+   * @param model the version of the model that uses the manifests, or null. A new version is a step
+   *     in the rollback history even if the manifest is active already.
    */
-  record PromoteDeployments(Map<String, String> deployments, @Nullable Double minCoverage)
-      implements Rollout {
+  record PromoteDeployments(
+      Map<String, String> deployments,
+      @Nullable Double minCoverage,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String model,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration watch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxMissingFraction)
+      implements Promotion {
     public PromoteDeployments {
       deployments = sortByName(deployments);
+    }
+
+    public PromoteDeployments(Map<String, String> deployments, @Nullable Double minCoverage) {
+      this(deployments, minCoverage, null, null, null);
     }
   }
 
@@ -194,8 +217,21 @@ public sealed interface AdminRequest<R> {
    * @param deployments null for all
    */
   record PromoteView(
-      String view, int generation, @Nullable List<String> deployments, @Nullable Double minCoverage)
-      implements Rollout {}
+      String view,
+      int generation,
+      @Nullable List<String> deployments,
+      @Nullable Double minCoverage,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration watch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxMissingFraction)
+      implements Promotion {
+    public PromoteView(
+        String view,
+        int generation,
+        @Nullable List<String> deployments,
+        @Nullable Double minCoverage) {
+      this(view, generation, deployments, minCoverage, null, null);
+    }
+  }
 
   /**
    * Restores earlier routes. At least one of {@code deployments} and {@code epoch} is required.

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The epoch of a change of routes, and the resulting routes of the deployments it concerns.
  *
- * @param warnings what a promotion left unchanged, and what a rollback would then do
+ * @param warnings for example, what a promotion left unchanged, or which watch the change ended
  */
 public record RolloutReply(long epoch, List<Deployment> deployments, List<String> warnings) {
   /** A reply that an earlier release saved under an idempotency key has no warnings. */
@@ -17,7 +18,11 @@ public record RolloutReply(long epoch, List<Deployment> deployments, List<String
 
   /** A deployment. {@code activeManifest} is null before its first promotion. */
   public record Deployment(
-      String name, @Nullable String activeManifest, List<ManifestUse> manifests) {}
+      String name,
+      @Nullable String activeManifest,
+      List<ManifestUse> manifests,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WatchStatus watch) {}
 
   /**
    * A manifest that is admitted, or that this change revoked.

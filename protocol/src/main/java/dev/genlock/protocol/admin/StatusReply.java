@@ -160,6 +160,11 @@ public record StatusReply(
    * @param rollbackGenerations the {@code view@N} that it would then be served
    * @param rollbackRefusals empty if {@code canRollBack}
    * @param reads null if none was reported
+   * @param readsByManifest the parts of {@code reads}. The empty id stands for the manifests that
+   *     were not admitted.
+   * @param activeModel the model version that was promoted with {@code activeManifest}, or null
+   * @param rollbackModel the one that a rollback would make active, or null
+   * @param watch that of the last promotion, or null
    */
   public record Deployment(
       String name,
@@ -169,7 +174,11 @@ public record StatusReply(
       @Nullable String rollbackManifest,
       List<String> rollbackGenerations,
       List<Refusal> rollbackRefusals,
-      @Nullable Reads reads) {}
+      @Nullable Reads reads,
+      Map<String, Reads> readsByManifest,
+      @Nullable String activeModel,
+      @Nullable String rollbackModel,
+      @Nullable WatchStatus watch) {}
 
   /**
    * What Java clients, those in gateways included, reported in about the last minute.

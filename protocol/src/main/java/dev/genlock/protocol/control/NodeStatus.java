@@ -233,22 +233,26 @@ public record NodeStatus(
   /**
    * The use of one manifest through this node.
    *
+   * @param manifestId empty for the failed reads of manifests that the deployment does not admit
    * @param processCount the subscribed clients that have it open
    * @param lastReadMicros the cluster time of a recent read, or 0
-   * @param reads the whole deployment's, in one of its entries
+   * @param reads what clients have reported in about the last minute
+   * @param missingValues what they have reported since a watched promotion
    */
   public record RouteUse(
       String deployment,
       String manifestId,
       int processCount,
       long lastReadMicros,
-      @Nullable ReadStatistics reads) {
+      @Nullable ReadStatistics reads,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MissingValueCounts missingValues) {
     public RouteUse(String deployment, String manifestId, int processCount, long lastReadMicros) {
-      this(deployment, manifestId, processCount, lastReadMicros, null);
+      this(deployment, manifestId, processCount, lastReadMicros, null, null);
     }
 
     private int computeWeight() {
-      return reads == null ? 1 : 8 + reads.statusCounts().size();
+      return (reads == null ? 1 : 8 + reads.statusCounts().size())
+          + (missingValues == null ? 0 : missingValues.valueCounts().length / 8);
     }
   }
 }

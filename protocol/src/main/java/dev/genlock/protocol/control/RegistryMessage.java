@@ -109,6 +109,8 @@ public sealed interface RegistryMessage {
    * @param sentMicros the cluster time of the survey; see {@link GenerationComparison.Result}
    * @param recoveredShardId the shard for which to send a {@link ReplicaReport}; null below cluster
    *     version 3
+   * @param includeMissingValues whether to report the counts of watched promotions, instead of the
+   *     use of routes
    */
   record StatusRequest(
       long requestId,
@@ -121,21 +123,31 @@ public sealed interface RegistryMessage {
       List<GenerationComparison> comparisons,
       long sentMicros,
       RowSample.@Nullable Request sample,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeMissingValues)
       implements RegistryMessage {
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
         new StatusRequest(
-            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null);
+            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
+            false);
+
+    /** Asks for the counts of all watched promotions. */
+    public static final StatusRequest MISSING_VALUES =
+        new StatusRequest(
+            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
+            true);
 
     public static StatusRequest forSample(RowSample.Request sample) {
       return new StatusRequest(
-          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, sample, null);
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, sample, null,
+          false);
     }
 
     public static StatusRequest forRecovery(int shardId) {
       return new StatusRequest(
-          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, shardId);
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, shardId,
+          false);
     }
 
     public StatusRequest withRequestId(long newRequestId) {
@@ -150,7 +162,8 @@ public sealed interface RegistryMessage {
           comparisons,
           sentMicros,
           sample,
-          recoveredShardId);
+          recoveredShardId,
+          includeMissingValues);
     }
   }
 

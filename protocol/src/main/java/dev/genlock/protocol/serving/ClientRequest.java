@@ -2,6 +2,7 @@ package dev.genlock.protocol.serving;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.control.MissingValueCounts;
 import dev.genlock.protocol.control.ReadStatistics;
 import java.util.List;
 import java.util.Objects;
@@ -207,6 +208,17 @@ public record ClientRequest(long requestId, Body body) {
 
   /** The reads of one reader. */
   public record RouteReads(RouteKey key, ReadStatistics reads) {}
+
+  /**
+   * Reports the values of watched routes since the last report. Answered by {@link
+   * ClientReply.Done}.
+   */
+  public record ReportMissingValues(List<RouteMissingValues> routes) implements Body {
+    public static final int MAX_COUNT = 16;
+  }
+
+  /** The values that one client has read from one route. */
+  public record RouteMissingValues(RouteKey key, MissingValueCounts counts) {}
 
   /** A position in a scan, valid for one term of the shard. */
   public record ScanCursor(long term, long position) {}

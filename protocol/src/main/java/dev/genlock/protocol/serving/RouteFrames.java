@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * update:  u8 type, i64 0, text clusterId, i64 fromEpoch, i64 epoch, list of state
  * key:     text deployment, text manifestId
  * state:   key, i64 epoch, optional text activeManifestId, i64 routeId, list of view, list of i32,
- *          optional (u8 errorCode, text message), optional state
+ *          optional (u8 errorCode, text message), optional state, optional text activeModel,
+ *          optional (i64 watchEpoch, i64 watchEndMicros)
  * view:    i32 number, text fingerprint, i32 keyspaceId
  * </pre>
  *
@@ -133,10 +134,7 @@ final class RouteFrames {
   private void putState(RouteState state) {
     putKey(state.key());
     putLong(state.epoch());
-    putPresence(state.activeManifestId());
-    if (state.activeManifestId() != null) {
-      putText(state.activeManifestId());
-    }
+    putOptionalText(state.activeManifestId());
     putLong(state.routeId());
     putInt(state.views().size());
     for (RouteState.View view : state.views()) {
@@ -157,12 +155,18 @@ final class RouteFrames {
     if (state.replacement() != null) {
       putState(state.replacement());
     }
+    putOptionalText(state.activeModel());
+    putPresence(state.watch());
+    if (state.watch() != null) {
+      putLong(state.watch().epoch());
+      putLong(state.watch().endMicros());
+    }
   }
 
   private static RouteState readState(ByteBuffer frame) {
     RouteKey key = readKey(frame);
     long epoch = frame.getLong();
-    String activeManifestId = frame.get() == 0 ? null : readText(frame);
+    String activeManifestId = readOptionalText(frame);
     long routeId = frame.getLong();
     List<RouteState.View> views = new ArrayList<>();
     for (int count = readLength(frame); count > 0; count--) {
@@ -177,8 +181,31 @@ final class RouteFrames {
             ? null
             : new RouteState.Refusal(ErrorCode.fromWireNumber(frame.get()), readText(frame));
     RouteState replacement = frame.get() == 0 ? null : readState(frame);
+    String activeModel = readOptionalText(frame);
+    RouteState.Watch watch =
+        frame.get() == 0 ? null : new RouteState.Watch(frame.getLong(), frame.getLong());
     return new RouteState(
-        key, epoch, activeManifestId, routeId, views, numbers, refusal, replacement);
+        key,
+        epoch,
+        activeManifestId,
+        routeId,
+        views,
+        numbers,
+        refusal,
+        replacement,
+        activeModel,
+        watch);
+  }
+
+  private void putOptionalText(@Nullable String text) {
+    putPresence(text);
+    if (text != null) {
+      putText(text);
+    }
+  }
+
+  private static @Nullable String readOptionalText(ByteBuffer frame) {
+    return frame.get() == 0 ? null : readText(frame);
   }
 
   private void putText(String text) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param refusal why the route cannot be read, or null if it can
  * @param replacement the deployment's active route, if this manifest is not admitted and the client
  *     may read that one; otherwise null
+ * @param activeModel the model version that was promoted with the active manifest, or null
+ * @param watch null unless clients must count the missing values of this route
  */
 public record RouteState(
     RouteKey key,
@@ -24,8 +26,10 @@ public record RouteState(
     List<View> views,
     List<Integer> requestViewNumbers,
     @Nullable Refusal refusal,
-    @Nullable RouteState replacement) {
-  /** Creates a state without request views or a replacement. */
+    @Nullable RouteState replacement,
+    @Nullable String activeModel,
+    @Nullable Watch watch) {
+  /** Creates a state without request views, a replacement, a model or a watch. */
   public RouteState(
       RouteKey key,
       long epoch,
@@ -33,13 +37,39 @@ public record RouteState(
       long routeId,
       List<View> views,
       @Nullable Refusal refusal) {
-    this(key, epoch, activeManifestId, routeId, views, List.of(), refusal, null);
+    this(key, epoch, activeManifestId, routeId, views, List.of(), refusal, null, null, null);
   }
 
   public RouteState withReplacement(RouteState active) {
     return new RouteState(
-        key, epoch, activeManifestId, routeId, views, requestViewNumbers, refusal, active);
+        key,
+        epoch,
+        activeManifestId,
+        routeId,
+        views,
+        requestViewNumbers,
+        refusal,
+        active,
+        activeModel,
+        watch);
   }
+
+  public RouteState withActiveModel(@Nullable String model) {
+    return new RouteState(
+        key,
+        epoch,
+        activeManifestId,
+        routeId,
+        views,
+        requestViewNumbers,
+        refusal,
+        replacement,
+        model,
+        watch);
+  }
+
+  /** The reads to count: those from {@code epoch} on that finish before {@code endMicros}. */
+  public record Watch(long epoch, long endMicros) {}
 
   /** A served generation. */
   public record View(int number, String fingerprint, int keyspaceId) {

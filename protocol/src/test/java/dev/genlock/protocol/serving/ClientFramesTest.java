@@ -76,7 +76,9 @@ class ClientFramesTest {
     RouteKey key = new RouteKey("café", "m".repeat(5000));
     List<RouteState.View> views =
         List.of(new RouteState.View(1, "f", 2), new RouteState.View(3, "", 4));
-    RouteState active = new RouteState(key, 5, null, -6, views, List.of(7, 8), null, null);
+    RouteState active =
+        new RouteState(
+            key, 5, null, -6, views, List.of(7, 8), null, null, "v2", new RouteState.Watch(4, 10));
     RouteState.Refusal refusal = new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, "revoked");
     List<RouteState> states =
         List.of(new RouteState(key, 9, "a", 0, List.of(), refusal).withReplacement(active), active);

@@ -412,11 +412,7 @@ public final class StoreNode {
                   () ->
                       callback.accept(
                           StatusCollector.mergeStatuses(
-                              parts,
-                              session.getImage(),
-                              request.includeRoutes()
-                                  ? clients.listRouteUse(request)
-                                  : List.of()))));
+                              parts, session.getImage(), clients.listRouteUse(request)))));
     }
   }
 }

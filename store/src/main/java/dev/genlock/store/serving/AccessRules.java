@@ -57,6 +57,7 @@ final class AccessRules {
           ClientRequest.ResolveRoutes _,
           ClientRequest.ReleaseRoutes _,
           ClientRequest.ReportReads _,
+          ClientRequest.ReportMissingValues _,
           ClientRequest.Admin _ -> {}
     }
   }

@@ -47,6 +47,7 @@ public final class ClientService {
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private final RouteIndex routeIndex;
   private final ReadReports readReports = new ReadReports();
+  private final WatchReports watchReports = new WatchReports();
   private volatile ServingView view;
 
   /** Empty until the first lease. */
@@ -123,6 +124,9 @@ public final class ClientService {
         routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getLeaseNanoTime());
     rebuildView(shardsByLoop);
     subscriptions.publish(previous, changes, deploymentNames);
+    if (!deploymentNames.isEmpty()) {
+      watchReports.removeEndedWatches(image);
+    }
   }
 
   private void rebuildView(List<ReadableShards> shardsByLoop) {
@@ -131,6 +135,11 @@ public final class ClientService {
   }
 
   public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {
+    if (request.includeMissingValues()) {
+      return watchReports.listCounts();
+    } else if (!request.includeRoutes()) {
+      return List.of();
+    }
     return readReports.appendStatistics(
         subscriptions.listRouteUse(routeIndex.lastReadTimes, request),
         request.lastReadDeployments(),
@@ -331,6 +340,10 @@ public final class ClientService {
             shard -> shard.readPositions(read, view),
             reply,
             fail);
+      }
+      case ClientRequest.ReportMissingValues report -> {
+        watchReports.addReports(client.principal, report, image);
+        reply.accept(new ClientReply.Done());
       }
       case ClientRequest.ReportReads report -> {
         readReports.addReports(client.principal, report, image, loop.getNanoTime());

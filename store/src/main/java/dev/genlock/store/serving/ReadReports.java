@@ -3,13 +3,16 @@ package dev.genlock.store.serving;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.ReadStatistics;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.RouteKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this node's subscribers have reported about their reads in about the last minute. It holds
- * only deployments and views of the image, which bounds its size. Owned by the node loop.
+ * only deployments, manifests and views of the image, which bounds its size. Owned by the node
+ * loop.
  */
 final class ReadReports {
   private static final long PERIOD_NANOS = 15_000_000_000L;
   private static final long RETENTION_NANOS = 60_000_000_000L + PERIOD_NANOS / 2;
 
-  private record Period(long startNanos, Map<String, ReadStatistics> byDeployment) {}
+  /** The inner maps are by manifest id, as in {@link NodeStatus.RouteUse}. */
+  private record Period(long startNanos, Map<String, Map<String, ReadStatistics>> byDeployment) {}
 
   private final ArrayDeque<Period> periods = new ArrayDeque<>();
 
@@ -44,34 +49,44 @@ final class ReadReports {
       if (deployment != null
           && principal.mayRead(Principal.RouteRoles.of(name, report.key().manifestId()))) {
         ReadStatistics reads = selectRoutedViews(report.reads(), deployment, image);
-        periods.getLast().byDeployment().merge(name, reads, ReadStatistics::add);
+        Route route = deployment.findRoute(report.key().manifestId());
+        periods
+            .getLast()
+            .byDeployment()
+            .computeIfAbsent(name, _ -> new HashMap<>())
+            .merge(route == null ? "" : route.manifestId(), reads, ReadStatistics::add);
       }
     }
   }
 
-  /** Adds each deployment's statistics to {@code uses}, under its first manifest. */
+  /**
+   * Adds the statistics of each manifest of the deployments {@code names}, or of all, to {@code
+   * uses}.
+   */
   List<NodeStatus.RouteUse> appendStatistics(
       List<NodeStatus.RouteUse> uses,
       @Nullable List<String> names,
       ClusterImage image,
       long nowNanos) {
     removeExpiredPeriods(nowNanos);
-    Map<String, ReadStatistics> totals = new TreeMap<>();
+    Map<RouteKey, ReadStatistics> totals =
+        new TreeMap<>(
+            Comparator.comparing(RouteKey::deployment).thenComparing(RouteKey::manifestId));
     for (Period period : periods) {
       for (String name : names == null ? period.byDeployment().keySet() : names) {
-        ReadStatistics reads = period.byDeployment().get(name);
-        if (reads != null) {
-          totals.merge(name, reads, ReadStatistics::add);
-        }
+        period
+            .byDeployment()
+            .getOrDefault(name, Map.of())
+            .forEach(
+                (id, reads) -> totals.merge(new RouteKey(name, id), reads, ReadStatistics::add));
       }
     }
     List<NodeStatus.RouteUse> result = new ArrayList<>(uses);
     totals.forEach(
-        (name, reads) -> {
-          Deployment deployment = image.deployments().get(name);
-          if (deployment != null && !deployment.routes().isEmpty()) {
-            String manifestId = deployment.routes().getFirst().manifestId();
-            result.add(new NodeStatus.RouteUse(name, manifestId, 0, 0, reads));
+        (key, reads) -> {
+          if (image.deployments().containsKey(key.deployment())) {
+            result.add(
+                new NodeStatus.RouteUse(key.deployment(), key.manifestId(), 0, 0, reads, null));
           }
         });
     return result;

@@ -6,6 +6,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.security.Principal;
@@ -14,6 +15,7 @@ import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Describes routes to clients, with the reason when one cannot be read. */
 final class RouteStates {
@@ -41,6 +43,7 @@ final class RouteStates {
 
   static RouteState describe(ClusterImage image, RouteKey key) {
     Deployment deployment = image.deployments().get(key.deployment());
+    String activeModel = deployment == null ? null : deployment.activeModel();
     Route route = deployment == null ? null : deployment.findRoute(key.manifestId());
     String activeManifestId = deployment == null ? null : deployment.activeManifestId();
     if (route == null) {
@@ -52,12 +55,13 @@ final class RouteStates {
                   GenlockException.formatValue(key.deployment()),
                   GenlockException.formatValue(key.manifestId()));
       return new RouteState(
-          key,
-          image.epoch(),
-          activeManifestId,
-          0,
-          List.of(),
-          new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, message));
+              key,
+              image.epoch(),
+              activeManifestId,
+              0,
+              List.of(),
+              new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, message))
+          .withActiveModel(activeModel);
     }
     List<RouteState.View> views = new ArrayList<>();
     RouteState.Refusal refusal = null;
@@ -65,14 +69,15 @@ final class RouteStates {
       ViewGeneration view = image.views().get(viewId);
       if (view == null) {
         return new RouteState(
-            key,
-            image.epoch(),
-            activeManifestId,
-            0,
-            List.of(),
-            new RouteState.Refusal(
-                ErrorCode.GENERATION_NOT_MAINTAINED,
-                "a generation of manifest " + key.manifestId() + " is retired"));
+                key,
+                image.epoch(),
+                activeManifestId,
+                0,
+                List.of(),
+                new RouteState.Refusal(
+                    ErrorCode.GENERATION_NOT_MAINTAINED,
+                    "a generation of manifest " + key.manifestId() + " is retired"))
+            .withActiveModel(activeModel);
       }
       views.add(new RouteState.View(view.number(), view.fingerprint(), view.keyspaceId()));
       if (refusal == null && view.state() != GenerationState.READY) {
@@ -94,6 +99,16 @@ final class RouteStates {
         views,
         route.requestViewNumbers(),
         refusal,
-        null);
+        null,
+        activeModel,
+        findWatch(deployment, key.manifestId()));
+  }
+
+  /** Returns null unless the values that are read under {@code manifestId} are being counted. */
+  static RouteState.@Nullable Watch findWatch(@Nullable Deployment deployment, String manifestId) {
+    PromotionWatch watch = deployment == null ? null : deployment.watch();
+    return watch != null && watch.countsManifest(manifestId)
+        ? new RouteState.Watch(watch.epoch(), watch.endMicros())
+        : null;
   }
 }

@@ -317,6 +317,8 @@ final class Subscriptions {
       RouteState current = getState(client, key);
       if (current.routeId() != sent.routeId()
           || !Objects.equals(current.activeManifestId(), sent.activeManifestId())
+          || !Objects.equals(current.activeModel(), sent.activeModel())
+          || !Objects.equals(current.watch(), sent.watch())
           || !Objects.equals(current.refusal(), sent.refusal())) {
         subscription.routes.put(key, current);
         changed.add(current);

@@ -56,6 +56,7 @@ public final class Coordinator {
     this.admissionFence = admissionFence;
     leader = new Leader(host, stateMachine, rollbackWindow);
     services = new LeaderServices(leader, hasAuthenticatedCallers);
+    new WatchMonitor(services).schedulePoll();
   }
 
   /** Ends the term. Requests that are not submitted yet fail with UNAVAILABLE. */

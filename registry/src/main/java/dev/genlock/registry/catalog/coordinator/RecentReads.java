@@ -41,7 +41,8 @@ final class RecentReads {
             List.of(),
             0,
             null,
-            null);
+            null,
+            false);
     SurveyTotals totals = new SurveyTotals(Map.of());
     Map<String, NodeInfo> answeredNodes = new HashMap<>();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();

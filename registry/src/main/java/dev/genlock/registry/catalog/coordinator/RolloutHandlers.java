@@ -12,6 +12,7 @@ import dev.genlock.registry.catalog.rollout.RolloutManager;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
 import dev.genlock.registry.catalog.rollout.RoutePlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,11 +66,26 @@ final class RolloutHandlers {
         context,
         editor -> planRound(editor, request, histories),
         evidence ->
-            context
-                .commit(evidence.withRoutes(List.of()))
+            commitRollout(request, context, histories, evidence.withRoutes(List.of()))
                 .thenApply(reply -> AdminCodec.decodeReply(request, reply))
                 .thenApply(new RouteUsage(evidence)::addProcessCounts)
                 .thenApply(AdminCodec::encodeChangeReply));
+  }
+
+  /** A rollback that follows an automatic one unawares would undo a second promotion. */
+  private static CompletableFuture<byte[]> commitRollout(
+      AdminRequest.Rollout request,
+      RequestContext context,
+      Map<String, RouteHistory> histories,
+      Evidence evidence) {
+    return request instanceof AdminRequest.Rollback
+        ? context.commitAction(
+            command -> {
+              checkHistories(command.editor, histories);
+              return context.handler.execute(request, command);
+            },
+            evidence)
+        : context.commit(evidence);
   }
 
   private static CompletableFuture<byte[]> previewRollout(
@@ -119,17 +135,9 @@ final class RolloutHandlers {
    * Plans the next survey, and adds to {@code histories} those of the concerned deployments. If one
    * has changed since an earlier round, a rollback would undo another step than its caller meant.
    */
-  private static ComparisonWait.Round planRound(
+  static ComparisonWait.Round planRound(
       CatalogEditor editor, AdminRequest.Rollout request, Map<String, RouteHistory> histories) {
-    histories.forEach(
-        (name, history) -> {
-          if (!history.equals(editor.getRouteHistory(name))) {
-            throw new GenlockException(
-                ErrorCode.CONFLICT,
-                "deployment %s was promoted or rolled back while this command waited; see 'genlock history %1$s'"
-                    .formatted(name));
-          }
-        });
+    checkHistories(editor, histories);
     try {
       RoutePlan plan = RoutePlanner.createPlan(editor, request);
       plan.getDeployments()
@@ -152,5 +160,17 @@ final class RolloutHandlers {
           new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(), null),
           (_, _) -> List.of());
     }
+  }
+
+  private static void checkHistories(CatalogEditor editor, Map<String, RouteHistory> histories) {
+    histories.forEach(
+        (name, history) -> {
+          if (!history.equals(editor.getRouteHistory(name))) {
+            throw new GenlockException(
+                ErrorCode.CONFLICT,
+                "deployment %s was promoted or rolled back while this command waited; see 'genlock history %1$s'"
+                    .formatted(name));
+          }
+        });
   }
 }

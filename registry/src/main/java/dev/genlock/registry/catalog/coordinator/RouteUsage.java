@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import com.google.common.collect.Maps;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.StatusReply;
@@ -12,13 +13,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The use of each manifest in each deployment, summed over the store nodes. */
 final class RouteUsage {
   private final Map<RouteKey, Integer> processCounts = new HashMap<>();
   private final Map<RouteKey, Long> lastReadMicros = new HashMap<>();
-  private final Map<String, ReadStatistics> readsByDeployment = new HashMap<>();
+  private final Map<String, Map<String, ReadStatistics>> readsByDeployment = new HashMap<>();
 
   RouteUsage(Evidence evidence) {
     for (NodeStatus.RouteUse use : evidence.routes()) {
@@ -26,7 +28,9 @@ final class RouteUsage {
       processCounts.merge(key, use.processCount(), Integer::sum);
       lastReadMicros.merge(key, use.lastReadMicros(), Math::max);
       if (use.reads() != null) {
-        readsByDeployment.merge(use.deployment(), use.reads(), ReadStatistics::add);
+        readsByDeployment
+            .computeIfAbsent(use.deployment(), _ -> new TreeMap<>())
+            .merge(use.manifestId(), use.reads(), ReadStatistics::add);
       }
     }
   }
@@ -41,14 +45,23 @@ final class RouteUsage {
   }
 
   StatusReply.@Nullable Reads findReads(String deployment) {
-    ReadStatistics reads = readsByDeployment.get(deployment);
-    return reads == null ? null : StatusReply.Reads.summarize(reads);
+    return readsByDeployment.getOrDefault(deployment, Map.of()).values().stream()
+        .reduce(ReadStatistics::add)
+        .map(StatusReply.Reads::summarize)
+        .orElse(null);
+  }
+
+  Map<String, StatusReply.Reads> getReadsByManifest(String deployment) {
+    return new TreeMap<>(
+        Maps.transformValues(
+            readsByDeployment.getOrDefault(deployment, Map.of()), StatusReply.Reads::summarize));
   }
 
   /** Returns the sum over the surveyed deployments, without views. */
   StatusReply.Reads sumReads() {
     return StatusReply.Reads.summarize(
         readsByDeployment.values().stream()
+            .flatMap(byManifest -> byManifest.values().stream())
             .map(reads -> reads.withStatusCounts(Map.of()))
             .reduce(ReadStatistics.EMPTY, ReadStatistics::add));
   }
@@ -62,7 +75,12 @@ final class RouteUsage {
         uses.add(new RolloutReply.ManifestUse(use.id(), use.admitted(), processCount));
       }
       deployments.add(
-          new RolloutReply.Deployment(deployment.name(), deployment.activeManifest(), uses));
+          new RolloutReply.Deployment(
+              deployment.name(),
+              deployment.activeManifest(),
+              uses,
+              deployment.activeModel(),
+              deployment.watch()));
     }
     return new RolloutReply(reply.epoch(), deployments, reply.warnings());
   }

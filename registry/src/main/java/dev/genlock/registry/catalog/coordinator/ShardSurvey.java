@@ -147,7 +147,8 @@ final class ShardSurvey {
             List.copyOf(scope.comparisons().requests()),
             startMicros,
             null,
-            null);
+            null,
+            false);
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }

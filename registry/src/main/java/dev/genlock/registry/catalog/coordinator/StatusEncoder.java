@@ -92,7 +92,11 @@ final class StatusEncoder {
         deployment.rollbackManifest(),
         rollbackGenerations,
         deployment.rollbackRefusals(),
-        deployment.reads());
+        deployment.reads(),
+        deployment.readsByManifest(),
+        deployment.activeModel(),
+        deployment.rollbackModel(),
+        deployment.watch());
   }
 
   private static StatusReply replaceLists(

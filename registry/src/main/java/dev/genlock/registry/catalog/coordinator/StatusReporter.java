@@ -17,6 +17,7 @@ import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.protocol.admin.WatchStatus;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.EventCoverage;
@@ -325,10 +326,12 @@ final class StatusReporter {
               usage.findLastRead(name, route.manifestId())));
     }
     Route rollbackRoute = null;
+    String rollbackModel = null;
     List<Refusal> refusals;
     try {
       RoutePlan plan = RoutePlanner.planRollback(editor, name);
       rollbackRoute = plan.getDeployments().getFirst().findActiveRoute();
+      rollbackModel = plan.getDeployments().getFirst().activeModel();
       refusals = gates.checkPlan(plan);
     } catch (GenlockException e) {
       refusals = List.of(Refusal.fromException(e));
@@ -341,7 +344,11 @@ final class StatusReporter {
         rollbackRoute == null ? null : rollbackRoute.manifestId(),
         rollbackRoute == null ? List.of() : listGenerations(rollbackRoute),
         refusals,
-        usage.findReads(name));
+        usage.findReads(name),
+        usage.getReadsByManifest(name),
+        deployment.activeModel(),
+        rollbackModel,
+        WatchStatus.fromWatch(deployment.watch()));
   }
 
   /** Returns the generations that {@code route} serves, followed by its request views. */

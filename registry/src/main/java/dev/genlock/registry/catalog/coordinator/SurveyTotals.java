@@ -55,6 +55,7 @@ final class SurveyTotals {
         Math.max(first.lastReadMicros(), second.lastReadMicros()),
         first.reads() == null
             ? second.reads()
-            : second.reads() == null ? first.reads() : first.reads().add(second.reads()));
+            : second.reads() == null ? first.reads() : first.reads().add(second.reads()),
+        null);
   }
 }

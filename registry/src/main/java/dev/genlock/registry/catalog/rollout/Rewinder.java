@@ -10,6 +10,7 @@ import dev.genlock.registry.catalog.state.RouteHistory.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,14 @@ final class Rewinder {
   private final RouteHistory history;
   private final List<Route> leftRoutes = new ArrayList<>();
   private final List<Route> leftInactiveRoutes = new ArrayList<>();
+  private final List<Model> leftModels = new ArrayList<>();
   private Deployment admitted;
   private @Nullable Route activeRoute;
+  private @Nullable String activeModel;
   private int stepCount;
+
+  /** A model version, or null, with the route that it was active on. */
+  private record Model(@Nullable Route route, @Nullable String version) {}
 
   Rewinder(CatalogEditor editor, Deployment deployment) {
     this.editor = editor;
@@ -30,6 +36,7 @@ final class Rewinder {
     history = editor.getRouteHistory(deployment.name());
     admitted = deployment;
     activeRoute = deployment.findActiveRoute();
+    activeModel = deployment.activeModel();
     stepCount = history.steps().size();
   }
 
@@ -112,7 +119,7 @@ final class Rewinder {
         result = Routes.removeRoute(result, left.manifestId());
       }
     }
-    return new Deployment(result.name(), activeId, result.routes());
+    return result.withActive(activeId, activeModel);
   }
 
   RouteHistory getHistory() {
@@ -130,7 +137,19 @@ final class Rewinder {
         stepCount,
         route ->
             abandonedByManifest.getOrDefault(route.manifestId(), List.of()).stream()
-                .anyMatch(left -> isEquivalent(left, route)));
+                .anyMatch(left -> isEquivalent(left, route)),
+        this::hasLeftModel);
+  }
+
+  /** Returns whether {@code step} leads to a model that this rollback leaves on the same route. */
+  private boolean hasLeftModel(Step step) {
+    Route route = step.activeRoute();
+    String version = step.activeModel();
+    return route != null
+        && !Objects.equals(version, activeModel)
+        && leftModels.stream()
+            .anyMatch(
+                left -> Objects.equals(version, left.version) && isEquivalent(route, left.route));
   }
 
   private Step undoStep(boolean skipAbandoned) {
@@ -138,7 +157,9 @@ final class Rewinder {
     if (activeRoute != null) {
       leftRoutes.add(activeRoute);
     }
+    leftModels.add(new Model(activeRoute, activeModel));
     activeRoute = step.activeRoute();
+    activeModel = step.activeModel();
     for (Route route : step.otherRoutes()) {
       Route current = admitted.findRoute(route.manifestId());
       if (current != null && !(skipAbandoned && step.isAbandoned(route))) {
@@ -159,9 +180,7 @@ final class Rewinder {
         && activeRoute != null
         && !left.manifestId().equals(activeRoute.manifestId())) {
       admitted =
-          new Deployment(
-              admitted.name(),
-              admitted.activeManifestId(),
+          admitted.withRoutes(
               admitted.routes().stream()
                   .map(route -> route.manifestId().equals(left.manifestId()) ? left : route)
                   .toList());

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.rollout;
 
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Deployment;
@@ -7,6 +8,7 @@ import dev.genlock.core.image.Route;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.admin.WatchStatus;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -31,10 +33,10 @@ public final class RolloutManager {
     RoutePlan plan = RoutePlanner.createPlan(editor, request);
     Messages.throwIfRefused(new Gates(editor, evidence).checkPlan(plan));
 
-    List<String> warnings =
-        request instanceof AdminRequest.PromoteDeployments
-            ? UnchangedPromotions.listWarnings(editor, plan)
-            : List.of();
+    List<String> warnings = new ArrayList<>(WatchPlanner.recordEndedWatches(editor, plan));
+    if (request instanceof AdminRequest.PromoteDeployments) {
+      warnings.addAll(UnchangedPromotions.listWarnings(editor, plan));
+    }
     List<RolloutReply.Deployment> deployments = new ArrayList<>();
     for (RoutePlan.Change change : plan.changes) {
       Deployment deployment = change.deployment();
@@ -52,7 +54,12 @@ public final class RolloutManager {
           .revokedManifestIds()
           .forEach(id -> uses.add(new RolloutReply.ManifestUse(id, false, 0)));
       deployments.add(
-          new RolloutReply.Deployment(deployment.name(), deployment.activeManifestId(), uses));
+          new RolloutReply.Deployment(
+              deployment.name(),
+              deployment.activeManifestId(),
+              uses,
+              deployment.activeModel(),
+              WatchStatus.fromWatch(deployment.watch())));
     }
     // A rollout that moved nothing must not return an epoch that names another promotion.
     editor.image.requireNewEpoch();
@@ -98,7 +105,13 @@ public final class RolloutManager {
         subjects.add(manifestId);
         manifestIds.put(name, manifestId);
       }
-      items.add(manifestId == null ? name : name + "=" + manifestId);
+      String model =
+          manifestId != null && manifestId.equals(change.deployment().activeManifestId())
+              ? change.deployment().activeModel()
+              : null;
+      items.add(
+          (manifestId == null ? name : name + "=" + manifestId)
+              + (model == null ? "" : " model " + model));
     }
     List<String> generations = new ArrayList<>();
     Set<String> acceptedSources = new LinkedHashSet<>();
@@ -123,6 +136,11 @@ public final class RolloutManager {
     String summary = items.isEmpty() ? "no deployment" : Messages.formatList(items);
     if (!generations.isEmpty()) {
       summary += " (" + Messages.formatList(generations) + ")";
+    }
+    if (request instanceof AdminRequest.Promotion promotion && promotion.watch() != null) {
+      summary +=
+          "; watch %s, max_missing_fraction %s"
+              .formatted(Durations.format(promotion.watch()), promotion.maxMissingFraction());
     }
     if (plan.rollback != null && plan.rollback.acceptSharedGap()) {
       subjects.addAll(acceptedSources);

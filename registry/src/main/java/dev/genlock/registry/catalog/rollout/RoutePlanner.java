@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutePlanner {
   static final int MAX_ADMITTED_MANIFEST_COUNT = 256;
   private static final int MAX_DEPLOYMENT_COUNT = 10_000;
+  private static final int MAX_MODEL_LENGTH = 200;
   private static final double DEFAULT_MIN_COVERAGE = 0.9;
   private static final Pattern EPOCH_SYNTAX = Pattern.compile("\\d{1,18}");
 
@@ -45,15 +46,18 @@ public final class RoutePlanner {
    * @throws GenlockException naming every deployment for which it is invalid
    */
   public static RoutePlan createPlan(CatalogEditor editor, AdminRequest.Rollout request) {
+    if (request instanceof AdminRequest.Promotion promotion) {
+      WatchPlanner.checkArguments(promotion);
+    }
     RoutePlanner planner = new RoutePlanner(editor);
     RoutePlan plan =
         switch (request) {
           case AdminRequest.Admit admit ->
-              planner.planManifests(admit.deployments(), false, checkRatio(admit.minCoverage(), 0));
+              planner.planManifests(admit.deployments(), null, checkRatio(admit.minCoverage(), 0));
           case AdminRequest.PromoteDeployments promote ->
               planner.planManifests(
                   promote.deployments(),
-                  true,
+                  promote,
                   checkRatio(promote.minCoverage(), DEFAULT_MIN_COVERAGE));
           case AdminRequest.PromoteView promote -> planner.planViewPromotion(promote);
           case AdminRequest.Rollback rollback -> planner.planRollback(rollback);
@@ -68,8 +72,12 @@ public final class RoutePlanner {
     return createPlan(editor, new AdminRequest.Rollback(List.of(deployment), null, null, false));
   }
 
+  /** {@code promotion} is null for an admission. */
   private RoutePlan planManifests(
-      Map<String, String> manifestIds, boolean activate, double minCoverage) {
+      Map<String, String> manifestIds,
+      AdminRequest.@Nullable PromoteDeployments promotion,
+      double minCoverage) {
+    String model = promotion == null ? null : checkModel(promotion.model());
     RoutePlan plan = new RoutePlan(editor, minCoverage);
     planEach(
         manifestIds.keySet(),
@@ -84,8 +92,17 @@ public final class RoutePlanner {
                   editor.image.deployments.find(name), new Deployment(name, null, List.of()));
           Deployment after = admitManifest(before, editor.getManifest(manifestId));
           RouteHistory history = editor.getRouteHistory(name);
-          if (activate && !manifestId.equals(before.activeManifestId())) {
-            after = new Deployment(name, manifestId, after.routes());
+          boolean isStep =
+              !manifestId.equals(before.activeManifestId())
+                  || (model != null && !model.equals(before.activeModel()));
+          if (promotion != null && promotion.watch() != null) {
+            WatchPlanner.checkRollbackTarget(before, isStep);
+          }
+          if (promotion != null && isStep) {
+            after =
+                after
+                    .withActive(manifestId, model)
+                    .withWatch(WatchPlanner.createWatch(editor, promotion, List.of(manifestId)));
             history = history.withStep(createStep(before, List.of()));
           }
           plan.addChange(before, after, history, manifestId);
@@ -113,13 +130,13 @@ public final class RoutePlanner {
     plan.getRequirement(viewId).newlyRouted = true;
     List<String> named = request.deployments();
     if (named == null) {
-      editor.image.deployments.getAll().values().forEach(d -> moveRoutes(plan, d, viewId));
+      editor.image.deployments.getAll().values().forEach(d -> moveRoutes(plan, request, d, viewId));
       return plan;
     }
     planEach(
         named,
         name -> {
-          if (!moveRoutes(plan, editor.getDeployment(name), viewId)) {
+          if (!moveRoutes(plan, request, editor.getDeployment(name), viewId)) {
             throw new GenlockException(
                 ErrorCode.GENERATION_NOT_IN_MANIFEST,
                 "no admitted manifest of deployment %s accepts %s"
@@ -130,7 +147,8 @@ public final class RoutePlanner {
   }
 
   /** Returns whether any admitted manifest of {@code before} accepts {@code viewId}. */
-  private boolean moveRoutes(RoutePlan plan, Deployment before, int viewId) {
+  private boolean moveRoutes(
+      RoutePlan plan, AdminRequest.PromoteView request, Deployment before, int viewId) {
     GenerationRecord view = editor.views.get(viewId);
     Deployment after = before;
     List<Route> movedRoutes = new ArrayList<>();
@@ -152,6 +170,10 @@ public final class RoutePlanner {
       }
     }
     if (!movedRoutes.isEmpty()) {
+      after =
+          after.withWatch(
+              WatchPlanner.createWatch(
+                  editor, request, movedRoutes.stream().map(Route::manifestId).toList()));
       movedRoutes.remove(before.findActiveRoute());
       RouteHistory history = editor.getRouteHistory(before.name());
       plan.addChange(before, after, history.withStep(createStep(before, movedRoutes)), null);
@@ -187,7 +209,11 @@ public final class RoutePlanner {
                 ErrorCode.CONFLICT, "deployment " + name + " has no earlier route to roll back to");
           }
           Deployment after = rewinder.getDeployment(request.revoke());
-          plan.addChange(before, after, rewinder.getHistory(), after.activeManifestId());
+          RouteHistory history = rewinder.getHistory();
+          if (history.steps().size() < editor.getRouteHistory(name).steps().size()) {
+            after = after.withWatch(null);
+          }
+          plan.addChange(before, after, history, after.activeManifestId());
         });
     return plan;
   }
@@ -263,8 +289,10 @@ public final class RoutePlanner {
                 "manifest %s is active in deployment %s; promote another, roll back, or use force"
                     .formatted(manifestId, name));
           }
-          plan.addChange(
-              before, Routes.removeRoute(before, manifestId), editor.getRouteHistory(name), null);
+          Deployment after =
+              Routes.removeRoute(before, manifestId)
+                  .withWatch(WatchPlanner.planRevocation(editor, before, request));
+          plan.addChange(before, after, editor.getRouteHistory(name), null);
         });
     return plan;
   }
@@ -276,7 +304,20 @@ public final class RoutePlanner {
         before.findActiveRoute(),
         List.copyOf(otherRoutes),
         false,
-        null);
+        null,
+        before.activeModel());
+  }
+
+  private static @Nullable String checkModel(@Nullable String model) {
+    if (model != null
+        && (model.isBlank()
+            || model.length() > MAX_MODEL_LENGTH
+            || model.chars().anyMatch(Character::isISOControl))) {
+      throw invalidArgument(
+          "model is %s; expected 1 to %d printable characters"
+              .formatted(formatValue(model), MAX_MODEL_LENGTH));
+    }
+    return model;
   }
 
   /** Plans each distinct deployment in name order, and collects the refusals. */

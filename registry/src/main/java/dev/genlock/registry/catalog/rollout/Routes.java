@@ -36,7 +36,7 @@ final class Routes {
     } else {
       routes.set(index, route);
     }
-    return new Deployment(deployment.name(), deployment.activeManifestId(), List.copyOf(routes));
+    return deployment.withRoutes(List.copyOf(routes));
   }
 
   /** Returns the source generations that the maintained views of the active route read. */
@@ -52,12 +52,13 @@ final class Routes {
   }
 
   static Deployment removeRoute(Deployment deployment, String manifestId) {
-    String activeId = deployment.activeManifestId();
-    return new Deployment(
-        deployment.name(),
-        manifestId.equals(activeId) ? null : activeId,
-        deployment.routes().stream()
-            .filter(route -> !route.manifestId().equals(manifestId))
-            .toList());
+    Deployment remaining =
+        deployment.withRoutes(
+            deployment.routes().stream()
+                .filter(route -> !route.manifestId().equals(manifestId))
+                .toList());
+    return manifestId.equals(deployment.activeManifestId())
+        ? remaining.withActive(null, null)
+        : remaining;
   }
 }

@@ -6,10 +6,11 @@ import dev.genlock.core.image.Route;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Warns of promoting the active manifest again, as for a retrained model. That adds no step to the
- * deployment's history, so the next rollback undoes an earlier promotion.
+ * Warns of promoting the active manifest again, without a new model version. That adds no step to
+ * the deployment's history, so the next rollback undoes an earlier promotion.
  */
 final class UnchangedPromotions {
   /** The reply is stored under its idempotency key, and may concern 10,000 deployments. */
@@ -28,7 +29,7 @@ final class UnchangedPromotions {
         unchanged.subList(0, Math.min(unchanged.size(), MAX_WARNING_COUNT))) {
       warnings.add(
           ("deployment %s is unchanged, because manifest %s is already active, so no rollback undoes"
-                  + " this promotion; to undo a retraining, deploy the earlier model. A rollback %s")
+                  + " this promotion; for a retrained model, name its version with --model. A rollback %s")
               .formatted(
                   deployment.name(),
                   deployment.activeManifestId(),
@@ -43,18 +44,19 @@ final class UnchangedPromotions {
   }
 
   private static String describeRollback(CatalogEditor editor, Deployment deployment) {
-    Route target;
+    Deployment restored;
     try {
-      target =
-          RoutePlanner.planRollback(editor, deployment.name())
-              .getDeployments()
-              .getFirst()
-              .findActiveRoute();
+      restored = RoutePlanner.planRollback(editor, deployment.name()).getDeployments().getFirst();
     } catch (GenlockException e) {
       return "would be refused: " + e.getMessage();
     }
+    Route target = restored.findActiveRoute();
     if (target == null) {
       return "would leave no manifest active";
+    }
+    if (target.equals(deployment.findActiveRoute())
+        && !Objects.equals(restored.activeModel(), deployment.activeModel())) {
+      return "would restore the model before " + deployment.activeModel();
     }
     return target.manifestId().equals(deployment.activeManifestId())
         ? "would route that manifest to "

@@ -24,6 +24,7 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
    * @param abandoned true if a rollback has left {@code activeRoute} since
    * @param abandonedManifestIds those of {@code otherRoutes} that a rollback has left since. Null
    *     if there are none.
+   * @param activeModel the model version that was active, or null
    */
   public record Step(
       long epoch,
@@ -31,7 +32,8 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
       @Nullable Route activeRoute,
       List<Route> otherRoutes,
       boolean abandoned,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> abandonedManifestIds) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> abandonedManifestIds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel) {
     /** Returns whether a rollback has left {@code otherRoute}. */
     public boolean isAbandoned(Route otherRoute) {
       return abandonedManifestIds != null && abandonedManifestIds.contains(otherRoute.manifestId());
@@ -55,8 +57,12 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
     return new RouteHistory(deployment, List.copyOf(newSteps), newForgottenEpoch);
   }
 
-  /** Keeps the first {@code stepCount} steps, and marks those that lead to an abandoned route. */
-  public RouteHistory truncate(int stepCount, Predicate<Route> isAbandoned) {
+  /**
+   * Keeps the first {@code stepCount} steps, and marks those that lead to an abandoned route or
+   * model.
+   */
+  public RouteHistory truncate(
+      int stepCount, Predicate<Route> isAbandoned, Predicate<Step> isModelAbandoned) {
     List<Step> newSteps = new ArrayList<>();
     for (Step step : steps.subList(0, stepCount)) {
       Route route = step.activeRoute();
@@ -71,8 +77,11 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
               step.timeMicros(),
               route,
               step.otherRoutes(),
-              step.abandoned() || (route != null && isAbandoned.test(route)),
-              abandonedIds.isEmpty() ? null : abandonedIds));
+              step.abandoned()
+                  || (route != null && isAbandoned.test(route))
+                  || isModelAbandoned.test(step),
+              abandonedIds.isEmpty() ? null : abandonedIds,
+              step.activeModel()));
     }
     return new RouteHistory(deployment, List.copyOf(newSteps), forgottenEpoch);
   }

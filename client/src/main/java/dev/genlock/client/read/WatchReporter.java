@@ -1,0 +1,116 @@
+package dev.genlock.client.read;
+
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.LinkHealth;
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.protocol.control.MissingValueCounts;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.serving.RouteState;
+import dev.genlock.protocol.transport.Batches;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the missing values of the routes whose promotion is watched, and sends the counts to the
+ * metadata node. A report that is lost is not repeated. Loop only.
+ */
+final class WatchReporter {
+  /** The counters of one reader during one watch. */
+  private record Counters(
+      RouteKey key,
+      RouteState.Watch watch,
+      MissingValueCounter storedViews,
+      MissingValueCounter requestViews) {}
+
+  private final ClientContext context;
+  private final Supplier<@Nullable NodeLink> linkFinder;
+  private final Map<RoutePlan, Counters> countersByPlan = new LinkedHashMap<>();
+
+  /** What was taken from the counters, and has not found a metadata node yet. */
+  private final Map<RouteKey, MissingValueCounts> unsentCounts = new LinkedHashMap<>();
+
+  private boolean isScheduled;
+
+  WatchReporter(ClientContext context, Supplier<@Nullable NodeLink> linkFinder) {
+    this.context = context;
+    this.linkFinder = linkFinder;
+  }
+
+  /** Counts the stored values of a successful call, if its route is watched. */
+  void recordSuccess(ReadCall call, RoutePlan plan, byte[] rowStatuses, long nowNanos) {
+    RouteState route = call.binding.route.state;
+    RouteState.Watch watch = route.watch();
+    if (watch == null
+        || call.epoch < watch.epoch()
+        || plan.routeId != route.routeId()
+        || nowNanos / 1000 + call.clusterTimeOffsetMicros >= watch.endMicros()) {
+      return;
+    }
+    Counters counters = countersByPlan.get(plan);
+    if (counters == null || !counters.watch.equals(watch)) {
+      int groupCount = plan.readPlan.groups.length;
+      counters =
+          new Counters(
+              route.key(),
+              watch,
+              new MissingValueCounter(plan, watch.epoch(), group -> group < groupCount),
+              new MissingValueCounter(plan, watch.epoch(), group -> group >= groupCount));
+      countersByPlan.put(plan, counters);
+      scheduleReport();
+    }
+    counters.storedViews.countVectors(
+        call.vectorCount, call.lookupsByVector, call.rowOffsets, rowStatuses);
+    call.requestValueCounter = counters.requestViews;
+  }
+
+  /** Sends the counts since the last report, and forgets the readers that have none. */
+  void sendReports() {
+    countersByPlan.values().removeIf(counters -> !collectCounts(counters));
+    NodeLink link = linkFinder.get();
+    if (link == null || link.getHealth(context.loop.getNanoTime()) == LinkHealth.UNUSABLE) {
+      return;
+    }
+    Queue<ClientRequest.RouteMissingValues> reports = new ArrayDeque<>();
+    unsentCounts.forEach(
+        (key, counts) -> reports.add(new ClientRequest.RouteMissingValues(key, counts)));
+    unsentCounts.clear();
+    while (!reports.isEmpty()) {
+      link.sendNotification(
+          new ClientRequest.ReportMissingValues(
+              Batches.takeBatch(reports, report -> 1, ClientRequest.ReportMissingValues.MAX_COUNT)),
+          ReadReporter.INTERVAL_NANOS);
+    }
+  }
+
+  /** Returns whether {@code counters} had any counts. */
+  private boolean collectCounts(Counters counters) {
+    List<MissingValueCounts> parts =
+        Stream.of(counters.storedViews, counters.requestViews)
+            .flatMap(counter -> Stream.ofNullable(counter.takeCounts()))
+            .toList();
+    parts.forEach(counts -> unsentCounts.merge(counters.key, counts, MissingValueCounts::add));
+    return !parts.isEmpty();
+  }
+
+  private void scheduleReport() {
+    if (!isScheduled && !context.isClosed()) {
+      isScheduled = true;
+      context.loop.schedule(
+          MissingValueCounts.REPORT_INTERVAL_NANOS,
+          () -> {
+            isScheduled = false;
+            sendReports();
+            if (!countersByPlan.isEmpty() || !unsentCounts.isEmpty()) {
+              scheduleReport();
+            }
+          });
+    }
+  }
+}

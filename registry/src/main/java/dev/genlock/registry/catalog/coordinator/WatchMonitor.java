@@ -1,0 +1,205 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.PromotionWatch;
+import dev.genlock.protocol.control.MissingValueCounts;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.registry.catalog.machine.Operation;
+import dev.genlock.registry.catalog.rollout.WatchJudge;
+import dev.genlock.registry.catalog.rollout.WatchManager;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the watches of promotions. It holds nothing that a new leader would miss: the image has
+ * each watch's state, and the store nodes have the counts.
+ */
+final class WatchMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(WatchMonitor.class);
+  private static final long POLL_INTERVAL_NANOS = MissingValueCounts.REPORT_INTERVAL_NANOS;
+
+  /** The time after a watch's end in which the last reports arrive. */
+  private static final long REPORT_DELAY_MICROS = 2 * POLL_INTERVAL_NANOS / 1000;
+
+  /** Each attempt of a rollback surveys the shards. */
+  private static final long RETRY_DELAY_NANOS = 2_000_000_000L;
+
+  private final LeaderServices services;
+  private final Leader leader;
+
+  /** The deployments with a running attempt, each with the epoch of its watch. */
+  private final Set<Map.Entry<String, Long>> runningRollbacks = new HashSet<>();
+
+  WatchMonitor(LeaderServices services) {
+    this.services = services;
+    leader = services.leader;
+  }
+
+  /** Polls until the term ends. */
+  void schedulePoll() {
+    if (!leader.isClosed()) {
+      leader.host.getLoop().schedule(POLL_INTERVAL_NANOS, this::pollWatches);
+    }
+  }
+
+  private void pollWatches() {
+    if (leader.isClosed()) {
+      return;
+    }
+    var _ =
+        judgeWatches()
+            .thenRun(this::startRollbacks)
+            .whenComplete(
+                (_, failure) -> {
+                  logDefect(failure);
+                  schedulePoll();
+                });
+  }
+
+  private CompletableFuture<?> judgeWatches() {
+    List<Deployment> deployments = listDeployments(PromotionWatch.State.WATCHING);
+    if (deployments.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CatalogEditor editor = leader.createEditor();
+    Map<RouteKey, MissingValueCounts> counts = new HashMap<>();
+    return collectCounts(counts)
+        .thenCompose(
+            isComplete ->
+                leader.runInBackground(() -> listVerdicts(editor, deployments, counts, isComplete)))
+        .thenCompose(
+            verdicts ->
+                verdicts.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : leader.execute(
+                        Operation.fromEdit(
+                            command -> WatchManager.recordVerdicts(command.editor, verdicts)),
+                        leader.createEmptyEvidence(),
+                        Leader.INTERNAL,
+                        ""));
+  }
+
+  /** {@code editor} is from before the store nodes were asked. */
+  private static List<WatchJudge.Verdict> listVerdicts(
+      CatalogEditor editor,
+      List<Deployment> deployments,
+      Map<RouteKey, MissingValueCounts> counts,
+      boolean isComplete) {
+    List<WatchJudge.Verdict> verdicts = new ArrayList<>();
+    for (Deployment deployment : deployments) {
+      long endMicros = Objects.requireNonNull(deployment.watch()).endMicros();
+      boolean isFinal = isComplete && editor.nowMicros >= endMicros + REPORT_DELAY_MICROS;
+      WatchJudge.Verdict verdict = WatchJudge.judgeWatch(editor, deployment, counts, isFinal);
+      if (verdict != null) {
+        verdicts.add(verdict);
+      }
+    }
+    return verdicts;
+  }
+
+  /**
+   * Sums the store nodes' counts into {@code totals}, and yields whether all live ones answered.
+   */
+  private CompletableFuture<Boolean> collectCounts(Map<RouteKey, MissingValueCounts> totals) {
+    List<CompletableFuture<Boolean>> replies = new ArrayList<>();
+    for (NodeInfo node : leader.host.getImage().nodes().values()) {
+      CompletableFuture<Boolean> reply = new CompletableFuture<>();
+      replies.add(reply);
+      leader.host.requestStatus(
+          node.id(),
+          RegistryMessage.StatusRequest.MISSING_VALUES,
+          status -> {
+            for (NodeStatus.RouteUse use :
+                status == null ? List.<NodeStatus.RouteUse>of() : status.routes()) {
+              totals.merge(
+                  new RouteKey(use.deployment(), use.manifestId()),
+                  Objects.requireNonNull(use.missingValues()),
+                  MissingValueCounts::add);
+            }
+            leader.resume(reply, status != null || !node.live());
+          });
+    }
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> replies.stream().allMatch(CompletableFuture::join));
+  }
+
+  /** The deployments of one promotion share a survey and an epoch. */
+  private void startRollbacks() {
+    Map<Long, List<String>> namesByEpoch = new TreeMap<>();
+    for (Deployment deployment : listDeployments(PromotionWatch.State.ROLLING_BACK)) {
+      long epoch = Objects.requireNonNull(deployment.watch()).epoch();
+      if (runningRollbacks.add(Map.entry(deployment.name(), epoch))) {
+        namesByEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(deployment.name());
+      }
+    }
+    namesByEpoch.forEach(this::startRollback);
+  }
+
+  private void startRollback(long epoch, List<String> names) {
+    RequestContext context =
+        new RequestContext(WatchManager.createRollback(names, epoch), Leader.INTERNAL, services);
+    Operation rollback =
+        Operation.fromEdit(
+            command ->
+                WatchManager.rollBackDeployments(command.editor, names, epoch, command.evidence));
+    var _ =
+        ComparisonWait.run(
+                context,
+                editor -> planRound(editor, names, epoch),
+                evidence -> context.commitAction(rollback.action(), evidence.withRoutes(List.of())))
+            .whenComplete(
+                (_, failure) -> {
+                  logDefect(failure);
+                  leader
+                      .host
+                      .getLoop()
+                      .schedule(
+                          RETRY_DELAY_NANOS,
+                          () ->
+                              names.forEach(
+                                  name -> runningRollbacks.remove(Map.entry(name, epoch))));
+                });
+  }
+
+  /** Leaves out the deployments that a caller has promoted or rolled back meanwhile. */
+  private static ComparisonWait.Round planRound(
+      CatalogEditor editor, List<String> names, long epoch) {
+    List<String> remainingNames =
+        names.stream()
+            .filter(
+                name ->
+                    WatchManager.findWatch(editor, name, epoch, PromotionWatch.State.ROLLING_BACK)
+                        != null)
+            .toList();
+    return RolloutHandlers.planRound(
+        editor, WatchManager.createRollback(remainingNames, epoch), new HashMap<>());
+  }
+
+  private List<Deployment> listDeployments(PromotionWatch.State state) {
+    return leader.host.getImage().deployments().values().stream()
+        .filter(deployment -> deployment.watch() != null && deployment.watch().state() == state)
+        .toList();
+  }
+
+  /** A refusal or an outage needs no message, because the next poll repeats the work. */
+  private static void logDefect(@Nullable Throwable failure) {
+    if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
+      LOG.error("cannot advance the watches of promotions", failure);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.genlock.registry.catalog.rollout;
+
+import com.google.common.base.Ascii;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.PromotionWatch;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.WatchStatus;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.Messages;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the registry's own changes of watches. Each skips a deployment whose watch a caller has
+ * ended or replaced since the change was prepared.
+ */
+public final class WatchManager {
+  private static final int MAX_REFUSAL_LENGTH = 1000;
+
+  private WatchManager() {}
+
+  public static void recordVerdicts(CatalogEditor editor, List<WatchJudge.Verdict> verdicts) {
+    List<String> names = new ArrayList<>();
+    for (WatchJudge.Verdict verdict : verdicts) {
+      PromotionWatch watch =
+          findWatch(editor, verdict.deployment(), verdict.epoch(), PromotionWatch.State.WATCHING);
+      if (watch != null) {
+        putWatch(
+            editor, verdict.deployment(), watch.withVerdict(verdict.state(), verdict.finding()));
+        names.add(verdict.deployment());
+      }
+    }
+    recordStates(editor, names);
+  }
+
+  /** Returns the request that undoes the promotion at {@code epoch} in {@code deployments}. */
+  public static AdminRequest.Rollback createRollback(List<String> deployments, long epoch) {
+    return new AdminRequest.Rollback(deployments, epoch, null, false);
+  }
+
+  /** Rolls back, in one epoch, those of {@code deployments} that pass the gate. */
+  public static void rollBackDeployments(
+      CatalogEditor editor, List<String> deployments, long epoch, Evidence evidence) {
+    Gates gates = new Gates(editor, evidence);
+    Map<String, PromotionWatch> passed = new LinkedHashMap<>();
+    List<String> refusedNames = new ArrayList<>();
+    for (String name : deployments) {
+      PromotionWatch watch = findWatch(editor, name, epoch, PromotionWatch.State.ROLLING_BACK);
+      if (watch == null) {
+        continue;
+      }
+      try {
+        Messages.throwIfRefused(
+            gates.checkPlan(RoutePlanner.createPlan(editor, createRollback(List.of(name), epoch))));
+        passed.put(name, watch.withRollbackOutcome(PromotionWatch.State.ROLLED_BACK, null));
+      } catch (GenlockException refusal) {
+        if (recordRefusal(editor, name, watch, refusal)) {
+          refusedNames.add(name);
+        }
+      }
+    }
+    recordStates(editor, refusedNames);
+    if (!passed.isEmpty()) {
+      // Without a watch, the rollout does not record that it has cancelled one.
+      passed.keySet().forEach(name -> putWatch(editor, name, null));
+      RolloutManager.executeRollout(
+          editor, createRollback(List.copyOf(passed.keySet()), epoch), evidence);
+      passed.forEach((name, watch) -> putWatch(editor, name, watch));
+    }
+  }
+
+  /**
+   * Saves the first refusal and the last, and returns whether it has. The last is the first one
+   * after the watch's end that an outage does not explain.
+   */
+  private static boolean recordRefusal(
+      CatalogEditor editor, String name, PromotionWatch watch, GenlockException refusal) {
+    boolean isLast = editor.nowMicros >= watch.endMicros() && !refusal.getCode().isRetryable();
+    if (!isLast && watch.refusal() != null) {
+      return false;
+    }
+    putWatch(
+        editor,
+        name,
+        watch.withRollbackOutcome(
+            isLast ? PromotionWatch.State.ROLLBACK_REFUSED : PromotionWatch.State.ROLLING_BACK,
+            Ascii.truncate(
+                Objects.requireNonNull(refusal.getMessage()), MAX_REFUSAL_LENGTH, "...")));
+    return true;
+  }
+
+  private static void recordStates(CatalogEditor editor, List<String> names) {
+    List<String> items =
+        names.stream()
+            .map(
+                name ->
+                    name
+                        + ": "
+                        + Objects.requireNonNull(
+                                WatchStatus.fromWatch(editor.getDeployment(name).watch()))
+                            .formatText())
+            .toList();
+    if (!items.isEmpty()) {
+      editor.recordChange("watch", Messages.formatList(items), names);
+    }
+  }
+
+  /**
+   * Returns the watch of the deployment {@code name}, or null unless it has this epoch and state.
+   */
+  public static @Nullable PromotionWatch findWatch(
+      CatalogEditor editor, String name, long epoch, PromotionWatch.State state) {
+    Deployment deployment = editor.image.deployments.find(name);
+    PromotionWatch watch = deployment == null ? null : deployment.watch();
+    return watch != null && watch.epoch() == epoch && watch.state() == state ? watch : null;
+  }
+
+  private static void putWatch(CatalogEditor editor, String name, @Nullable PromotionWatch watch) {
+    editor.image.deployments.put(editor.getDeployment(name).withWatch(watch));
+  }
+}

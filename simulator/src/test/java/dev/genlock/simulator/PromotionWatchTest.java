@@ -1,0 +1,314 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.client.ActiveModel;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.core.image.PromotionWatch;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.admin.StatusReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The deployment eta moves from counts@1 to a manifest with a watch. Even keys have a null count.
+ */
+class PromotionWatchTest extends SourceClusterFixture {
+  private static final String STATS =
+      """
+      entities: [{name: customer, key: id, type: int64}]
+      sources:
+        - {name: stats, entities: [customer], timestamp_field: time, initial_load: none,
+           max_lag: never, columns: [{name: count, type: int64}, {name: total, type: int64}]}
+      views:
+        - {name: totals, source: stats, max_staleness: never, features: [{name: total, type: int64}]}
+        - {name: counts, source: stats, max_staleness: never,
+           features: [{name: total, type: int64}, {name: count, type: int64}]}
+      request_views:
+        - name: shares
+          request: [{name: divisor, type: int64}]
+          inputs: {row: counts}
+          features:
+            - {name: share, type: int64, expression: "row.total / request.divisor"}
+            - {name: count, type: int64, expression: "row.count == null ? 0 : row.count"}
+      """;
+  private static final AdminRequest.Rollback ROLLBACK =
+      new AdminRequest.Rollback(List.of("eta"), null, null, false);
+
+  private Manifest good;
+  private Manifest bad;
+
+  @BeforeEach
+  void promoteGoodManifest() {
+    startCluster(3);
+    callAdmin(new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("b.yaml", STATS))));
+    runForMillis(3000);
+    List<Map<String, Object>> rows = new ArrayList<>();
+    for (int key = 0; key < KEY_COUNT; key++) {
+      rows.add(new HashMap<>(Map.of("id", key, "time", getNow(), "total", 7)));
+      rows.getLast().put("count", key % 2 == 0 ? null : 1);
+    }
+    awaitResult(awaitResult(client.openWriterAsync("stats", 1, null)).writeAsync(rows));
+    good = createManifest("totals@1:*");
+    bad = createManifest("counts@1:*");
+    promoteModel(good, "v1");
+  }
+
+  @Test
+  void oneFeatureBeyondTheLimitRollsThePromotionBackEarly() {
+    long epoch = promoteWithWatch(bad, 3600, 0.3).epoch();
+    FeatureReader reader = readKeys(bad, 1000);
+    runForMillis(4000);
+
+    assertRolledBack();
+    assertThat(getStatus().watch().epoch()).isEqualTo(epoch);
+    assertThat(getStatus().watch().finding()).startsWith("500 of 1000 values of counts:count");
+    assertThat(reader.getActiveModel()).isEqualTo(new ActiveModel(good.id(), "v1"));
+    assertThat(callAdmin(new AdminRequest.GetHistory("eta", 2)).entries())
+        .extracting(entry -> entry.caller() + " " + entry.action())
+        .containsExactly("registry rollback", "registry watch");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0.1, UNREAD",
+    "100, 0.5, PASSED",
+    "100, 0.49, ROLLED_BACK",
+    "1, 0.5, ROLLED_BACK"
+  })
+  void countsThatAreNotSignificantDecideAtTheEnd(
+      int keyCount, double limit, PromotionWatch.State expected) {
+    promoteWithWatch(bad, 10, limit);
+    readKeys(bad, keyCount);
+    runForMillis(9000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.WATCHING);
+
+    runForMillis(6000);
+    assertThat(getState()).isEqualTo(expected);
+  }
+
+  @Test
+  void readsBeforeTheWatchAfterItAndOfOtherManifestsDoNotCount() {
+    promoteModel(bad, "v2");
+    FeatureReader reader = readKeys(bad, 1000);
+    promoteWithWatch(good, 2, 0);
+    readKeys(bad, 1000);
+    runForMillis(6000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.UNREAD);
+
+    promoteWithWatch(bad, 2, 0);
+    awaitResult(reader.select(List.of("counts:total")).getVectorAsync(Map.of("id", 0)));
+    runForMillis(2100);
+    readKeys(bad, 1000);
+    runForMillis(5000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.PASSED);
+  }
+
+  @Test
+  void openReaderCountsForANewModelWithTheSameManifest() {
+    FeatureReader reader = readKeys(good, 1);
+    promoteWithWatch(good, 60, 0.5);
+    runForMillis(500);
+    assertThat(reader.getActiveModel().version()).isEqualTo("watched");
+
+    awaitResult(reader.getVectorsAsync(Collections.nCopies(50, Map.of("id", -1))));
+    runForMillis(4000);
+    assertRolledBack();
+    assertThat(reader.getActiveModel().version()).isEqualTo("v1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, PASSED", "0, ROLLED_BACK"})
+  void requestViewCountsItsResultsInsteadOfItsInputs(int divisor, PromotionWatch.State expected) {
+    Manifest manifest = createManifest("shares@1:*");
+    promoteWithWatch(manifest, 3, 0.1);
+    FeatureReader reader = awaitResult(client.openReaderAsync("eta", manifest));
+    awaitResult(reader.getVectorAsync(Map.of("id", 0, "divisor", divisor)));
+    runForMillis(8000);
+
+    assertThat(getState()).isEqualTo(expected);
+    assertThat(getStatus().watch().finding()).contains("of 1 values of shares:share");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 900, 1300, 1700, 2100, 2500})
+  void rollbackSurvivesTheLossOfTheLeader(int delayMillis) {
+    promoteWithWatch(bad, 5, 0.3);
+    readKeys(bad, 1000);
+    runForMillis(delayMillis);
+    cluster.consensus.findLeaderHost().findProcess().pause(CUT_NANOS);
+    runForMillis(15_000);
+
+    assertRolledBack();
+    assertThat(callAdmin(new AdminRequest.GetHistory("eta", 0)).entries())
+        .filteredOn(entry -> entry.action().equals("rollback"))
+        .hasSize(1);
+  }
+
+  @Test
+  void gateRefusesTheRollbackUntilItsTargetIsMaintained() {
+    callAdmin(
+        new AdminRequest.PromoteDeployments(
+            Map.of("other", createManifest("counts@1:total").id()), 0.0));
+    callAdmin(
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", bad.id(), "other", bad.id()), 0.0, null, Duration.ofMinutes(1), 0.3));
+    callAdmin(new AdminRequest.StopView("totals", 1, true));
+    readKeys(bad, 1000);
+    awaitResult(
+        awaitResult(client.openReaderAsync("other", bad)).getVectorsAsync(createKeys(1000)));
+    runForMillis(10_000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.ROLLING_BACK);
+    assertThat(getStatus().watch().refusal()).contains("totals@1 was stopped");
+    assertThat(cluster.getImage().deployments().get("other").watch().state())
+        .isEqualTo(PromotionWatch.State.ROLLED_BACK);
+
+    callAdmin(new AdminRequest.BackfillView("totals", 1, false));
+    runForMillis(10_000);
+    assertRolledBack();
+  }
+
+  @Test
+  void rollbackThatIsRefusedUntilTheEndNeverHappens() {
+    promoteWithWatch(bad, 5, 0.3);
+    callAdmin(new AdminRequest.StopView("totals", 1, true));
+    readKeys(bad, 1000);
+    runForMillis(10_000);
+    callAdmin(new AdminRequest.BackfillView("totals", 1, false));
+    runForMillis(10_000);
+
+    assertThat(getState()).isEqualTo(PromotionWatch.State.ROLLBACK_REFUSED);
+    assertThat(getStatus().activeManifest()).isEqualTo(bad.id());
+  }
+
+  @Test
+  void laterPromotionOrRollbackEndsTheWatch() {
+    promoteWithWatch(bad, 5, 0.3);
+    readKeys(bad, 1000);
+    assertThat(promoteModel(bad, "v3").warnings())
+        .singleElement()
+        .asString()
+        .contains("ends the watch");
+    promoteWithWatch(bad, 5, 0.3);
+    readKeys(bad, 1000);
+    callAdmin(ROLLBACK);
+    runForMillis(10_000);
+
+    assertThat(getStatus().watch()).isNull();
+    assertThat(getStatus().activeModel()).isEqualTo("v3");
+  }
+
+  @Test
+  void rollbackTargetIsRevokedOnlyByForceWhichEndsTheWatch() {
+    promoteWithWatch(bad, 5, 0.3);
+    assertThatThrownBy(() -> callAdmin(new AdminRequest.RevokeManifest(good.id(), null, false)))
+        .hasMessageContaining("is the rollback target");
+
+    callAdmin(new AdminRequest.RevokeManifest(good.id(), null, true));
+    readKeys(bad, 1000);
+    runForMillis(10_000);
+    assertThat(getStatus().manifests())
+        .extracting(StatusReply.AdmittedManifest::id)
+        .containsExactly(bad.id());
+  }
+
+  @Test
+  void watchWithoutARollbackTargetOrALimitIsRefused() {
+    Duration duration = Duration.ofSeconds(5);
+    Map.of(
+            new AdminRequest.PromoteDeployments(
+                    Map.of("new", good.id()), null, null, duration, 0.1),
+                "has no active manifest",
+            new AdminRequest.PromoteDeployments(
+                    Map.of("eta", good.id()), null, "v1", duration, 0.1),
+                "nothing to roll back",
+            new AdminRequest.PromoteDeployments(
+                    Map.of("eta", bad.id()), null, null, duration, null),
+                "both or neither",
+            new AdminRequest.PromoteDeployments(Map.of("eta", bad.id()), null, null, duration, 1.0),
+                "less than 1",
+            new AdminRequest.PromoteDeployments(Map.of("eta", bad.id()), null, " ", null, null),
+                "printable characters")
+        .forEach(
+            (request, message) ->
+                assertThatThrownBy(() -> callAdmin(request)).hasMessageContaining(message));
+  }
+
+  @Test
+  void eachModelIsAStepAndARollbackSkipsThoseThatWereLeft() {
+    List.of("v2", "v3", "v2", "v4", "v4").forEach(model -> promoteModel(good, model));
+
+    assertThat(
+            Stream.generate(() -> callAdmin(ROLLBACK).deployments().getFirst().activeModel())
+                .limit(3))
+        .containsExactly("v2", "v3", "v1");
+  }
+
+  @Test
+  void statusSeparatesTheReadsOfEachManifest() {
+    promoteModel(bad, "v2");
+    readKeys(good, 3);
+    readKeys(bad, 5);
+    runForMillis(6000);
+
+    assertThat(getStatus().readsByManifest().get(good.id()).vectorCount()).isEqualTo(3);
+    assertThat(getStatus().readsByManifest().get(bad.id()).vectorCount()).isEqualTo(5);
+    assertThat(getStatus().reads().vectorCount()).isEqualTo(8);
+  }
+
+  private Manifest createManifest(String feature) {
+    return callAdmin(new AdminRequest.CreateManifest(List.of(feature), false));
+  }
+
+  private RolloutReply promoteModel(Manifest manifest, String model) {
+    return callAdmin(
+        new AdminRequest.PromoteDeployments(Map.of("eta", manifest.id()), 0.0, model, null, null));
+  }
+
+  private RolloutReply promoteWithWatch(Manifest manifest, int seconds, double limit) {
+    return callAdmin(
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", manifest.id()), 0.0, "watched", Duration.ofSeconds(seconds), limit));
+  }
+
+  private FeatureReader readKeys(Manifest manifest, int keyCount) {
+    FeatureReader reader = awaitResult(client.openReaderAsync("eta", manifest));
+    awaitResult(reader.getVectorsAsync(createKeys(keyCount)));
+    return reader;
+  }
+
+  private static List<Map<String, Integer>> createKeys(int keyCount) {
+    return IntStream.range(0, keyCount).mapToObj(index -> Map.of("id", index % KEY_COUNT)).toList();
+  }
+
+  private StatusReply.Deployment getStatus() {
+    return callAdmin(new AdminRequest.GetStatus(List.of(), List.of(), List.of("eta")))
+        .deployments()
+        .getFirst();
+  }
+
+  private PromotionWatch.State getState() {
+    return getStatus().watch().state();
+  }
+
+  private void assertRolledBack() {
+    StatusReply.Deployment status = getStatus();
+    assertThat(status.watch().state()).isEqualTo(PromotionWatch.State.ROLLED_BACK);
+    assertThat(status.activeManifest()).isEqualTo(good.id());
+    assertThat(status.activeModel()).isEqualTo("v1");
+  }
+}
