@@ -1,6 +1,6 @@
 """Trains a delivery-time model, serves it, changes a unit, retrains, canaries, and rolls back.
 
-It then changes the window of an aggregate, and rolls that back too.
+The cluster then rolls a bad model back by itself. Last, it changes the window of an aggregate.
 It needs scikit-learn, the genlock package, the genlock command (on PATH, or GENLOCK_COMMAND) and a
 running cluster (the local default, or GENLOCK_URL). The data is synthetic.
 """
@@ -147,7 +147,7 @@ def run_example(client, directory):
     print("1. Train a model on prep_time in seconds, and serve it.")
     source = train_model(DEFINITIONS, orders, history_file, old_directory)
     client.write_rows(source, history)
-    run_genlock("promote", f"{DEPLOYMENT}={old_directory / 'manifest.json'}")
+    run_genlock("promote", f"{DEPLOYMENT}={old_directory / 'manifest.json'}", "--model=model-1")
     old_server = ModelServer(client, old_directory)
     expected_minutes = old_server.predict_minutes(requests)
 
@@ -164,7 +164,7 @@ def run_example(client, directory):
     assert mean_absolute_error(old_server.predict_minutes(requests), canary_minutes) < 1
 
     print("4. Promote it. Servers that still run the old model keep receiving seconds.")
-    run_genlock("promote", f"{DEPLOYMENT}={new_directory / 'manifest.json'}")
+    run_genlock("promote", f"{DEPLOYMENT}={new_directory / 'manifest.json'}", "--model=model-2")
     assert np.array_equal(new_server.predict_minutes(requests), canary_minutes)
     assert np.array_equal(old_server.predict_minutes(requests), expected_minutes)
 
@@ -172,7 +172,31 @@ def run_example(client, directory):
     run_genlock("rollback", DEPLOYMENT, "--revoke")
     wait_until_revoked(new_server, requests)
     assert np.array_equal(old_server.predict_minutes(requests), expected_minutes)
+
+    print("6. Promote a model whose view has too short a max_staleness, and have it watched.")
+    serve_bad_model(client, directory, requests)
+    assert old_server.reader.get_active_model().version == "model-1"
+    assert np.array_equal(old_server.predict_minutes(requests), expected_minutes)
     print("The old model's predictions never changed.")
+
+
+def serve_bad_model(client, directory, requests):
+    """Skips the coverage check, so that only the watch can find the STALE values."""
+    (directory / "bad.yaml").write_text(DEFINITIONS.replace("2h", "2ms"))
+    view = client.apply_definitions(directory / "bad.yaml", wait=True).views["kitchen"]
+    manifest = client.create_manifest([f"{view}:*"])
+    client.promote_manifest(
+        DEPLOYMENT, manifest, model="model-3", watch="10m", max_missing_fraction=0.1, min_coverage=0
+    )
+    reader = client.open_reader(DEPLOYMENT, manifest)
+    reader.get_vectors(requests)
+    watch = client.wait_for_watch(DEPLOYMENT, timeout=60)
+    print(f"  {watch.state}: {watch.finding}")
+    assert watch.state == "ROLLED_BACK"
+    # Servers learn of a rollback within 5 s.
+    deadline = time.monotonic() + 5
+    while reader.get_active_model().version == "model-3" and time.monotonic() < deadline:
+        time.sleep(0.05)
 
 
 def serve_window(client, window, directory):
@@ -195,14 +219,14 @@ def change_window(client, directory):
     def count_orders(reader):
         return reader.get_vectors(keys).to_pandas().iloc[0, 0]
 
-    print("6. Count the orders of the last 15 minutes, and then of the last 30.")
+    print("7. Count the orders of the last 15 minutes, and then of the last 30.")
     old_reader = serve_window(client, "15m", directory)
     client.write_rows("kitchen_orders@1", orders)
     new_reader = serve_window(client, "30m", directory)
     print(f"  The old model reads {count_orders(old_reader)}, the new {count_orders(new_reader)}.")
     assert (count_orders(old_reader), count_orders(new_reader)) == (3, 5)
 
-    print("7. Roll the window back.")
+    print("8. Roll the window back.")
     run_genlock("rollback", "dispatch")
     assert count_orders(old_reader) == 3
 

@@ -1,12 +1,14 @@
 import asyncio
 import json
+import re
+import subprocess
 import time
 from datetime import UTC, datetime
 
 import pytest
 
 import genlock
-from local_cluster import define_source, define_view
+from local_cluster import COMMAND, define_source, define_view
 
 
 def define_prep(name, expression, **source_fields):
@@ -100,3 +102,34 @@ def test_unreadable_definitions_are_named(client, tmp_path):
         client.plan_definitions([tmp_path / "absent.yaml"])
     with pytest.raises(genlock.GenlockError, match=r"has no \.yaml"):
         client.plan_definitions(tmp_path)
+
+
+def test_model_version_is_a_rollback_step(client):
+    client.apply_definitions(define_prep("retrained", "seconds"), wait=True)
+    manifest = client.create_manifest(["retrained@1:*"])
+    client.promote_manifest("retrained", manifest, model="v1")
+    assert client.promote_manifest("retrained", manifest, model="v2").warnings == ()
+    reader = client.open_reader("retrained", manifest)
+    assert reader.get_active_model() == genlock.ActiveModel(manifest.id, "v2")
+
+    (status,) = client.get_status(deployments="retrained")["deployments"]
+    assert (status["active_model"], status["rollback_model"]) == ("v2", "v1")
+    assert client.roll_back_deployment("retrained").active_models == {"retrained": "v1"}
+    with pytest.raises(genlock.GenlockError, match="has no watch"):
+        client.wait_for_watch("retrained")
+
+
+def test_command_that_waits_for_its_watch_reports_the_rollback(client, cluster):
+    client.apply_definitions(define_prep("watched", "seconds"), wait=True)
+    manifest = client.create_manifest(["watched@1:*"])
+    client.promote_manifest("watched", manifest, model="v1")
+    reader = client.open_reader("watched", manifest)
+    arguments = ["--model=v2", "--watch=1m", "--max-missing-fraction=0", "--wait"]
+    command = [COMMAND, "promote", f"watched={manifest.id}", f"--url={cluster.url}", *arguments]
+
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        while process.poll() is None:
+            reader.get_vectors({})
+        assert process.returncode == 1
+        assert re.search(r"ROLLED_BACK: (\d+) of \1 values of watched:time", process.stderr.read())
+    assert client.wait_for_watch("watched").state == "ROLLED_BACK"

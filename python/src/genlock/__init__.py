@@ -7,11 +7,13 @@ from genlock._data_versions import DataVersion, SourceRollback
 from genlock._erasure import Erasure
 from genlock._errors import GenlockError
 from genlock._manifest import Manifest
-from genlock._rollouts import DefinitionsResult, Rollout
+from genlock._rollouts import ActiveModel, DefinitionsResult, Rollout
+from genlock._status import Watch
 from genlock._training import build_training_set
 from genlock._writes import WriteResult
 
 __all__ = [
+    "ActiveModel",
     "AsyncClient",
     "AsyncFeatureReader",
     "Client",
@@ -26,6 +28,7 @@ __all__ = [
     "Manifest",
     "Rollout",
     "SourceRollback",
+    "Watch",
     "WriteResult",
     "build_training_set",
     "connect",

@@ -3,12 +3,12 @@
 import os
 import time
 from collections.abc import Mapping, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Any, Literal, Self
 
 import pandas as pd
 
-from genlock import _rollouts
+from genlock import _rollouts, _status
 from genlock._batch import BatchLayout, FeatureBatch
 from genlock._connection import Connection
 from genlock._data_versions import (
@@ -26,11 +26,13 @@ from genlock._manifest import Manifest, collect_fingerprints
 from genlock._proto import feature_service_pb2 as messages
 from genlock._rollouts import (
     DEFAULT_APPLY_TIMEOUT,
+    ActiveModel,
     ChangeOptions,
     Definitions,
     DefinitionsResult,
     Rollout,
 )
+from genlock._status import Watch
 from genlock._writes import WriteResult, write_rows
 
 DEFAULT_READ_TIMEOUT = 5.0
@@ -87,9 +89,12 @@ class AsyncFeatureReader:
         raise GenlockError("TIMEOUT", f"no response arrived within its lease in {timeout} s")
 
     async def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
+        return (await self.get_active_model(timeout=timeout)).manifest_id
+
+    async def get_active_model(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> ActiveModel:
         request = messages.DescribeReaderRequest(reader=self._reader_id, active_manifest_only=True)
         description = await self._connection.call("DescribeReader", request, timeout)
-        return description.active_manifest_id or None
+        return ActiveModel(description.active_manifest_id or None, description.active_model or None)
 
 
 class AsyncClient:
@@ -212,8 +217,9 @@ class AsyncClient:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
         options = ChangeOptions(dry_run, idempotency_key, timeout)
+        fields = {"min_coverage": min_coverage}
         return await _rollouts.route_manifest(
-            self._connection, "/v1/admissions", deployment, manifest, min_coverage, options
+            self._connection, "/v1/admissions", deployment, manifest, fields, options
         )
 
     async def promote_manifest(
@@ -221,14 +227,19 @@ class AsyncClient:
         deployment: str,
         manifest: Manifest,
         *,
+        model: str | None = None,
+        watch: timedelta | str | None = None,
+        max_missing_fraction: float | None = None,
         min_coverage: float | None = None,
         dry_run: bool = False,
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
         options = ChangeOptions(dry_run, idempotency_key, timeout)
+        fields = _rollouts.create_promotion_fields(min_coverage, watch, max_missing_fraction)
+        fields["model"] = model
         return await _rollouts.route_manifest(
-            self._connection, "/v1/promotions", deployment, manifest, min_coverage, options
+            self._connection, "/v1/promotions", deployment, manifest, fields, options
         )
 
     async def promote_view(
@@ -236,6 +247,8 @@ class AsyncClient:
         view: str,
         *,
         deployments: Sequence[str] | None = None,
+        watch: timedelta | str | None = None,
+        max_missing_fraction: float | None = None,
         min_coverage: float | None = None,
         dry_run: bool = False,
         idempotency_key: str | None = None,
@@ -249,9 +262,23 @@ class AsyncClient:
             "view": name,
             "generation": int(number),
             "deployments": deployments,
-            "min_coverage": min_coverage,
+            **_rollouts.create_promotion_fields(min_coverage, watch, max_missing_fraction),
         }
         return await _rollouts.change_routes(self._connection, "/v1/promotions", body, options)
+
+    async def wait_for_watch(self, deployment: str, *, timeout: float | None = None) -> Watch:
+        return await _status.wait_for_watch(self._connection, deployment, timeout)
+
+    async def get_status(
+        self,
+        *,
+        sources: str | Sequence[str] = (),
+        views: str | Sequence[str] = (),
+        deployments: str | Sequence[str] = (),
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> dict[str, Any]:
+        selectors = {"source": sources, "view": views, "deployment": deployments}
+        return await _status.get_status(self._connection, selectors, timeout)
 
     async def roll_back_deployment(
         self,

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Coroutine, Mapping, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Any, Literal, Self, TypeVar, cast
 
 from genlock._async_client import (
@@ -17,7 +17,14 @@ from genlock._data_versions import DEFAULT_ROLLBACK_TIMEOUT, DataVersion, Source
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity
 from genlock._inputs import Columns
 from genlock._manifest import Manifest
-from genlock._rollouts import DEFAULT_APPLY_TIMEOUT, Definitions, DefinitionsResult, Rollout
+from genlock._rollouts import (
+    DEFAULT_APPLY_TIMEOUT,
+    ActiveModel,
+    Definitions,
+    DefinitionsResult,
+    Rollout,
+)
+from genlock._status import Watch
 from genlock._writes import WriteResult
 
 _Result = TypeVar("_Result")
@@ -73,6 +80,10 @@ class FeatureReader:
     def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
         """Returns the deployment's active manifest, which tells a server when to swap models."""
         return _run_coroutine(self._reader.get_active_manifest_id(timeout=timeout))
+
+    def get_active_model(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> ActiveModel:
+        """Returns the deployment's active manifest together with its model version."""
+        return _run_coroutine(self._reader.get_active_model(timeout=timeout))
 
 
 class Client:
@@ -264,16 +275,30 @@ class Client:
         deployment: str,
         manifest: Manifest,
         *,
+        model: str | None = None,
+        watch: timedelta | str | None = None,
+        max_missing_fraction: float | None = None,
         min_coverage: float | None = None,
         dry_run: bool = False,
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
-        """Makes ``manifest`` active. Processes with the previous one keep their generations."""
+        """Makes ``manifest`` active. Processes with the previous one keep their generations.
+
+        Args:
+            model: The model's version. A new one is a step of its own for a rollback, even if
+                ``manifest`` is active already.
+            watch: For how long, such as ``"10m"``, the cluster checks the values that are read.
+            max_missing_fraction: With ``watch``, the cluster rolls the promotion back if more
+                than this share of any feature's values is not PRESENT.
+        """
         return _run_coroutine(
             self._client.promote_manifest(
                 deployment,
                 manifest,
+                model=model,
+                watch=watch,
+                max_missing_fraction=max_missing_fraction,
                 min_coverage=min_coverage,
                 dry_run=dry_run,
                 idempotency_key=idempotency_key,
@@ -286,6 +311,8 @@ class Client:
         view: str,
         *,
         deployments: Sequence[str] | None = None,
+        watch: timedelta | str | None = None,
+        max_missing_fraction: float | None = None,
         min_coverage: float | None = None,
         dry_run: bool = False,
         idempotency_key: str | None = None,
@@ -296,10 +323,31 @@ class Client:
             self._client.promote_view(
                 view,
                 deployments=deployments,
+                watch=watch,
+                max_missing_fraction=max_missing_fraction,
                 min_coverage=min_coverage,
                 dry_run=dry_run,
                 idempotency_key=idempotency_key,
                 timeout=timeout,
+            )
+        )
+
+    def wait_for_watch(self, deployment: str, *, timeout: float | None = None) -> Watch:
+        """Returns the outcome of the watch of the deployment's last promotion."""
+        return _run_coroutine(self._client.wait_for_watch(deployment, timeout=timeout))
+
+    def get_status(
+        self,
+        *,
+        sources: str | Sequence[str] = (),
+        views: str | Sequence[str] = (),
+        deployments: str | Sequence[str] = (),
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> dict[str, Any]:
+        """Returns the reply of ``GET /v1/status`` for the named items, or else for all."""
+        return _run_coroutine(
+            self._client.get_status(
+                sources=sources, views=views, deployments=deployments, timeout=timeout
             )
         )
 

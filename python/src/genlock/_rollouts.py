@@ -4,8 +4,8 @@ import json
 import os
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from datetime import datetime
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
@@ -13,6 +13,7 @@ from genlock._connection import Connection
 from genlock._errors import GenlockError, add_retry_advice, create_argument_error
 from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._manifest import Manifest
+from genlock._status import format_duration
 
 DEFAULT_APPLY_TIMEOUT = 900.0
 _POLL_SECONDS = 0.2
@@ -47,12 +48,27 @@ class Rollout:
 
     Attributes:
         active_manifest_ids: For each deployment that changed; None if it has no active manifest.
-        warnings: For a promotion of the active manifest, what a rollback would do.
+        warnings: For example, what a promotion left unchanged, or which watch the change ended.
+        active_models: For each deployment that changed, its model version, or None.
     """
 
     epoch: int
     active_manifest_ids: dict[str, str | None]
     warnings: tuple[str, ...] = ()
+    active_models: dict[str, str | None] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class ActiveModel:
+    """What a deployment's servers should run.
+
+    Attributes:
+        manifest_id: None if the deployment has no active manifest.
+        version: The one that was promoted with that manifest, or None if none was named.
+    """
+
+    manifest_id: str | None
+    version: str | None
 
 
 @dataclass(frozen=True)
@@ -96,7 +112,7 @@ async def route_manifest(
     path: str,
     deployment: str,
     manifest: Manifest,
-    min_coverage: float | None,
+    fields: dict[str, Any],
     options: ChangeOptions,
 ) -> Rollout:
     """Except in a dry run, registers the manifest first, as it may come from another cluster."""
@@ -106,7 +122,7 @@ async def route_manifest(
     if not options.dry_run:
         document = {"manifest": json.loads(manifest.json_text)}
         manifest_id = (await connection.call_http("/v1/manifests", document, options.timeout))["id"]
-    body = {"deployments": {deployment: manifest_id}, "min_coverage": min_coverage}
+    body = {"deployments": {deployment: manifest_id}, **fields}
     try:
         return await change_routes(connection, path, body, options)
     except GenlockError as error:
@@ -124,7 +140,18 @@ async def change_routes(
     path += f"?timeout={round(wait_seconds * 1000)}ms"
     reply = await _send_change(connection, path, body, options)
     manifest_ids = {entry["name"]: entry["active_manifest"] for entry in reply["deployments"]}
-    return Rollout(reply["epoch"], manifest_ids, tuple(reply["warnings"]))
+    models = {entry["name"]: entry.get("active_model") for entry in reply["deployments"]}
+    return Rollout(reply["epoch"], manifest_ids, tuple(reply["warnings"]), models)
+
+
+def create_promotion_fields(
+    min_coverage: float | None, watch: timedelta | str | None, max_missing_fraction: float | None
+) -> dict[str, Any]:
+    return {
+        "min_coverage": min_coverage,
+        "watch": format_duration("watch", watch),
+        "max_missing_fraction": max_missing_fraction,
+    }
 
 
 async def declare_complete(

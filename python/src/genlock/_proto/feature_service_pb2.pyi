@@ -75,7 +75,7 @@ class DescribeReaderRequest(_message.Message):
     def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., manifest_json: _Optional[str] = ..., active_manifest_only: bool = ...) -> None: ...
 
 class DescribeReaderResponse(_message.Message):
-    __slots__ = ("keys", "features", "active_manifest_id", "serves_http_reads", "request_fields")
+    __slots__ = ("keys", "features", "active_manifest_id", "serves_http_reads", "request_fields", "active_model")
     class Key(_message.Message):
         __slots__ = ("name", "type")
         NAME_FIELD_NUMBER: _ClassVar[int]
@@ -97,12 +97,14 @@ class DescribeReaderResponse(_message.Message):
     ACTIVE_MANIFEST_ID_FIELD_NUMBER: _ClassVar[int]
     SERVES_HTTP_READS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_FIELDS_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_MODEL_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Key]
     features: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Feature]
     active_manifest_id: str
     serves_http_reads: bool
     request_fields: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Key]
-    def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ..., serves_http_reads: bool = ..., request_fields: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ...) -> None: ...
+    active_model: str
+    def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ..., serves_http_reads: bool = ..., request_fields: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., active_model: _Optional[str] = ...) -> None: ...
 
 class GetVectorsRequest(_message.Message):
     __slots__ = ("reader", "vector_count", "keys", "explain", "shared_values")

@@ -1,0 +1,84 @@
+"""The cluster's status, and the watches of promotions."""
+
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from typing import Any, Self
+from urllib.parse import urlencode
+
+from genlock._connection import Connection
+from genlock._errors import GenlockError, create_argument_error
+
+_POLL_SECONDS = 1.0
+_REQUEST_TIMEOUT = 60.0
+
+
+@dataclass(frozen=True)
+class Watch:
+    """The check of a promotion against the values that are read after it.
+
+    Attributes:
+        epoch: That of the promotion.
+        state: WATCHING, PASSED, UNREAD, ROLLING_BACK, ROLLED_BACK or ROLLBACK_REFUSED.
+        finding: The counts of the feature with the most missing values; None while WATCHING.
+        refusal: Why the gate has refused the rollback, or None.
+    """
+
+    epoch: int
+    until: datetime
+    max_missing_fraction: float
+    state: str
+    finding: str | None
+    refusal: str | None
+
+    @classmethod
+    def from_reply(cls, reply: dict[str, Any]) -> Self:
+        return cls(
+            reply["epoch"],
+            datetime.fromisoformat(reply["until"]),
+            reply["max_missing_fraction"],
+            reply["state"],
+            reply["finding"],
+            reply["refusal"],
+        )
+
+
+def format_duration(parameter: str, duration: timedelta | str | None) -> str | None:
+    if duration is None or isinstance(duration, str):
+        return duration
+    if not isinstance(duration, timedelta):
+        raise create_argument_error(
+            f"{parameter} is {duration!r:.80}; expected a timedelta, or text such as '10m'"
+        )
+    return f"{duration // timedelta(milliseconds=1)}ms"
+
+
+async def get_status(
+    connection: Connection, selectors: dict[str, str | Sequence[str]], timeout: float
+) -> dict[str, Any]:
+    path = f"/v1/status?{urlencode(selectors, doseq=True)}"
+    return dict(await connection.call_http(path, None, timeout))
+
+
+async def wait_for_watch(connection: Connection, deployment: str, timeout: float | None) -> Watch:
+    """A watch outlasts an outage, so this does too."""
+    start_time = time.monotonic()
+    epoch = None
+    while True:
+        try:
+            status = await get_status(connection, {"deployment": deployment}, _REQUEST_TIMEOUT)
+        except GenlockError as error:
+            if epoch is None or not error.is_retryable:
+                raise
+        else:
+            reply = status["deployments"][0]["watch"]
+            if reply is None or epoch not in (None, reply["epoch"]):
+                cause = "its last promotion had none, or another command has ended it"
+                raise GenlockError("CONFLICT", f"deployment {deployment} has no watch: {cause}")
+            epoch = reply["epoch"]
+            if reply["state"] not in ("WATCHING", "ROLLING_BACK"):
+                return Watch.from_reply(reply)
+        if timeout is not None and time.monotonic() - start_time > timeout:
+            raise GenlockError("TIMEOUT", f"the watch of {deployment} goes on after {timeout} s")
+        await connection.sleep(_POLL_SECONDS)
