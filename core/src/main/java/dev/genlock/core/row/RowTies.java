@@ -33,13 +33,17 @@ public final class RowTies {
         tied[earlierIndex] = true;
       }
     }
-    return lastIndexes.size() == tied.length ? block : removeRows(block, index -> tied[index]);
+    return lastIndexes.size() == tied.length
+        ? block
+        : removeRows(block.createReader(), index -> tied[index]);
   }
 
-  /** Returns a copy of {@code block} without the rows whose indexes {@code isRemoved} accepts. */
-  public static RowBlockWriter removeRows(RowBlockWriter block, IntPredicate isRemoved) {
-    RowBlockWriter result = new RowBlockWriter(block.size());
-    RowBlockReader row = block.createReader();
+  /**
+   * Returns the rows of the new reader {@code row}, without the rows whose indexes {@code
+   * isRemoved} accepts.
+   */
+  public static RowBlockWriter removeRows(RowBlockReader row, IntPredicate isRemoved) {
+    RowBlockWriter result = new RowBlockWriter(row.getBuffer().length);
     for (int index = 0; row.next(); index++) {
       if (!isRemoved.test(index)) {
         result.append(row.getTableId(), row);

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.file;
 
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.location.DataLocation;
@@ -12,10 +13,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDataChunkReader;
@@ -32,8 +34,20 @@ public final class DuckDatabase implements AutoCloseable {
   /**
    * The SQL types that {@link #runChunkedQuery} reads. The driver's vectors lack lists and blobs.
    */
-  static final Set<String> CHUNK_TYPES =
-      Set.of("BOOLEAN", "INTEGER", "BIGINT", "FLOAT", "DOUBLE", "VARCHAR");
+  static final Map<String, ValueType> CHUNK_TYPES =
+      Map.of(
+          "BOOLEAN",
+          ValueType.BOOL,
+          "INTEGER",
+          ValueType.INT32,
+          "BIGINT",
+          ValueType.INT64,
+          "FLOAT",
+          ValueType.FLOAT32,
+          "DOUBLE",
+          ValueType.FLOAT64,
+          "VARCHAR",
+          ValueType.STRING);
 
   private static final String MEMORY_LIMIT = "2GiB";
   private static final int MAX_THREAD_COUNT = 8;
@@ -108,19 +122,26 @@ public final class DuckDatabase implements AutoCloseable {
 
   /**
    * Like {@link #runQuery(String, long, ResultVisitor)}, but reads DuckDB's vectors directly, which
-   * is faster. The type of each column must be among {@link #CHUNK_TYPES}.
+   * is faster. The type of each column must be among {@link #CHUNK_TYPES}. It positions {@code row}
+   * on each row, and passes it on.
    */
-  void runChunkedQuery(String sql, long expectedRowCount, RowVisitor visitor) throws SQLException {
+  void runChunkedQuery(String sql, long expectedRowCount, ChunkRow row, RowVisitor visitor)
+      throws SQLException {
     long rowCount = 0;
     try (DuckDBConnection connection = openConnection();
         DuckDBPreparedStatement statement = connection.prepare(sql);
         DuckDBChunkedResult result = statement.query()) {
       while (result.nextChunk()) {
         DuckDBDataChunkReader chunk = result.chunk();
-        for (long row = 0; row < chunk.rowCount(); row++, rowCount++) {
-          long rowIndex = row;
-          visitor.visitRow(column -> readValue(chunk.vector(column), rowIndex));
+        row.vectors =
+            LongStream.range(0, chunk.columnCount())
+                .mapToObj(chunk::vector)
+                .toArray(DuckDBReadableVector[]::new);
+        long chunkRowCount = chunk.rowCount();
+        for (row.rowIndex = 0; row.rowIndex < chunkRowCount; row.rowIndex++) {
+          visitor.visitRow(row);
         }
+        rowCount += chunkRowCount;
       }
     } catch (SQLException e) {
       countRows(sql);
@@ -219,6 +240,17 @@ public final class DuckDatabase implements AutoCloseable {
   @FunctionalInterface
   interface Row {
     @Nullable Object getValue(int column) throws SQLException;
+  }
+
+  /** A position in the current chunk of a query. */
+  static final class ChunkRow implements Row {
+    DuckDBReadableVector[] vectors = {};
+    long rowIndex;
+
+    @Override
+    public @Nullable Object getValue(int column) {
+      return readValue(vectors[column], rowIndex);
+    }
   }
 
   /** Receives a row that is valid only during the call. */

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The typed rows of some files, which can be read repeatedly. They are divided into parts: a text
@@ -86,11 +87,19 @@ public final class FileRows {
       FilePart part, RowConsumer consumer, AtomicBoolean stopped) {
     Collection<String> columnNames =
         part.readRows(
-            values -> {
-              if (stopped.get()) {
-                throw new CancellationException();
+            new RowConsumer() {
+              @Override
+              public void acceptRow(@Nullable Object[] values) {
+                if (stopped.get()) {
+                  throw new CancellationException();
+                }
+                consumer.acceptRow(values);
               }
-              consumer.acceptRow(values);
+
+              @Override
+              public boolean acceptsCursor(int fieldIndex) {
+                return consumer.acceptsCursor(fieldIndex);
+              }
             });
     consumer.finishPart();
     return columnNames;

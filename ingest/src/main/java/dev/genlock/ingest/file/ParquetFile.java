@@ -13,15 +13,17 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, divided at row groups into parts that are read in parallel. */
 final class ParquetFile {
-  private static final long MIN_PART_ROW_COUNT = 500_000;
+  private static final long MIN_PART_ROW_COUNT = 200_000;
   private static final long INFINITE_TIME = Long.MAX_VALUE;
   private static final String ROW_NUMBER_COLUMN = "file_row_number";
 
@@ -34,6 +36,11 @@ final class ParquetFile {
   private final boolean hasOnlyChunkTypes;
   private final List<String> columnNames;
   private final @Nullable Object[] absentValues;
+  private final int[] columnsByField;
+
+  /** The fields whose columns DuckDB reads with their own types. */
+  private final BitSet exactFields = new BitSet();
+
   private final StringJoiner selectList = new StringJoiner(", ");
   private final List<UnaryOperator<Object>> scalarDecoders = new ArrayList<>();
 
@@ -47,7 +54,7 @@ final class ParquetFile {
     groupSizes = footer.listRowGroupSizes();
     List<Column> columns = footer.getColumns();
     columnNames = columns.stream().map(Column::name).toList();
-    int[] columnsByField = matcher.matchColumns(path, columnNames);
+    columnsByField = matcher.matchColumns(path, columnNames);
     absentValues = matcher.convertAbsentColumns(path, columnsByField, converter);
     List<Column> selected =
         Arrays.stream(columnsByField).filter(index -> index >= 0).mapToObj(columns::get).toList();
@@ -68,7 +75,12 @@ final class ParquetFile {
     hasOnlyChunkTypes =
         Arrays.stream(columnsByField)
             .allMatch(index -> index < 0 || isSelectedAsChunkType(sqlTypes.get(index)));
-    for (int index : columnsByField) {
+    for (int field = 0; field < fields.size(); field++) {
+      int index = columnsByField[field];
+      exactFields.set(
+          field,
+          index >= 0
+              && fields.get(field).type() == DuckDatabase.CHUNK_TYPES.get(sqlTypes.get(index)));
       selectList.add(
           index < 0 ? "NULL::INTEGER" : selectColumn(sqlNames.get(index), sqlTypes.get(index)));
       scalarDecoders.add(
@@ -114,7 +126,7 @@ final class ParquetFile {
   }
 
   private static boolean isSelectedAsChunkType(String type) {
-    return DuckDatabase.CHUNK_TYPES.contains(type) || (isTemporal(type) && !type.endsWith("]"));
+    return DuckDatabase.CHUNK_TYPES.containsKey(type) || (isTemporal(type) && !type.endsWith("]"));
   }
 
   private static boolean isTemporal(String type) {
@@ -160,10 +172,14 @@ final class ParquetFile {
     }
   }
 
-  private void scanRows(String sql, long expectedRowCount, DuckDatabase.RowVisitor visitor) {
+  private void scanRows(
+      String sql,
+      long expectedRowCount,
+      DuckDatabase.ChunkRow chunkRow,
+      DuckDatabase.RowVisitor visitor) {
     try {
       if (hasOnlyChunkTypes) {
-        database.runChunkedQuery(sql, expectedRowCount, visitor);
+        database.runChunkedQuery(sql, expectedRowCount, chunkRow, visitor);
       } else {
         database.runQuery(
             sql, expectedRowCount, row -> visitor.visitRow(column -> row.getObject(column + 1)));
@@ -198,15 +214,28 @@ final class ParquetFile {
     public Collection<String> readRows(RowConsumer consumer) {
       String filter =
           " WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, firstRow, endRow);
-      @Nullable Object[] values = new Object[fields.size()];
+      @Nullable Object[] values = absentValues.clone();
+      DuckDatabase.ChunkRow chunkRow = new DuckDatabase.ChunkRow();
+      for (int field : exactFields.stream().toArray()) {
+
+        if (hasOnlyChunkTypes && consumer.acceptsCursor(field)) {
+          values[field] = new VectorCursor(chunkRow, field, fields.get(field).type());
+        }
+      }
+      int[] convertedFields =
+          IntStream.range(0, values.length)
+              .filter(
+                  field -> columnsByField[field] >= 0 && !(values[field] instanceof VectorCursor))
+              .toArray();
       long[] rowNumber = {firstRow};
       scanRows(
           "SELECT " + selectList + " FROM " + table + (filtered ? filter : ""),
           getDeclaredRowCount(),
+          chunkRow,
           row -> {
             rowNumber[0]++;
             try {
-              readValues(row, values);
+              readValues(row, convertedFields, values);
               consumer.acceptRow(values);
             } catch (GenlockException e) {
               throw FilePart.locateError(e, path + ", row " + rowNumber[0]);
@@ -220,11 +249,11 @@ final class ParquetFile {
       return columnNames;
     }
 
-    private void readValues(DuckDatabase.Row row, @Nullable Object[] values) throws SQLException {
-      for (int field = 0; field < values.length; field++) {
+    private void readValues(DuckDatabase.Row row, int[] convertedFields, @Nullable Object[] values)
+        throws SQLException {
+      for (int field : convertedFields) {
         Object value = unwrapValue(row.getValue(field), scalarDecoders.get(field));
-        values[field] =
-            value == null ? absentValues[field] : converter.convertValue(fields.get(field), value);
+        values[field] = converter.convertValue(fields.get(field), value);
       }
     }
   }

@@ -11,6 +11,14 @@ public interface RowConsumer {
    */
   void acceptRow(@Nullable Object[] values);
 
+  /**
+   * Returns whether the value of the field with this index may be a {@link VectorCursor}, which a
+   * Parquet file offers for a scalar column that needs no conversion.
+   */
+  default boolean acceptsCursor(int fieldIndex) {
+    return false;
+  }
+
   /** Is called after the part's last row. */
   default void finishPart() {}
 }

@@ -83,6 +83,11 @@ final class BlockEncoder implements RowConsumer {
   }
 
   @Override
+  public boolean acceptsCursor(int fieldIndex) {
+    return fields.isPlainColumn(fieldIndex);
+  }
+
+  @Override
   public void finishPart() {
     flush();
   }

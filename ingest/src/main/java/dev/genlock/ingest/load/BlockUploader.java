@@ -3,7 +3,6 @@ package dev.genlock.ingest.load;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.RowBlockWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes row blocks with a bounded number of bytes in flight, and counts the saved rows. */
 final class BlockUploader {
-  private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
+  private static final int MAX_BYTES_IN_FLIGHT = 32 << 20;
 
   private final Function<byte[], CompletableFuture<WriteResult>> writeBlock;
   private final int copyCount;
@@ -35,16 +34,16 @@ final class BlockUploader {
     this.progress = progress;
   }
 
-  /** Waits for capacity and sends a copy of the block. Throws if an earlier write failed. */
+  /** Waits for capacity and sends the block. Throws if an earlier write failed. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback records the outcome.
-  void uploadBlock(RowBlockWriter block) {
-    int size = Math.min(block.size() * copyCount, MAX_BYTES_IN_FLIGHT);
-    int rowCount = block.getRowCount();
+  void uploadBlock(byte[] block, int rowCount) {
+    int size = Math.min(block.length * copyCount, MAX_BYTES_IN_FLIGHT);
+
     freeBytes.acquireUninterruptibly(size);
     try {
       checkFailure();
       writeBlock
-          .apply(block.toByteArray())
+          .apply(block)
           .whenComplete(
               (result, error) -> {
                 if (error == null) {

@@ -55,7 +55,10 @@ public final class FileLoader {
   public static LoadResult loadFiles(
       LoadTarget target, LoadRequest request, LoadProgress progress) {
     try (DuckDatabase database = new DuckDatabase()) {
-      return new FileLoader(database, target, request, progress).runLoad();
+      FileLoader loader = new FileLoader(database, target, request, progress);
+      try (LoadInput _ = loader.input) {
+        return loader.runLoad();
+      }
     }
   }
 

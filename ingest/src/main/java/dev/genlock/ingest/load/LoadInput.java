@@ -11,21 +11,23 @@ import dev.genlock.ingest.file.FileRows;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
- * The files of a load, as row blocks. They are read twice, so that nothing is written before all is
- * valid, and no row is held in memory. Files with ties are read once more.
+ * The files of a load, as row blocks. They are read once, into a {@link BlockSpool}, so that
+ * nothing is written before all is valid, and no row is held in the heap.
  */
-final class LoadInput {
+final class LoadInput implements AutoCloseable {
   private final SourceGeneration source;
   private final SourceFields fields;
   private final long loadTimeMicros;
   private final DataFiles files;
   private final FileRows rows;
   private final TiedRows tiedRows;
+  private final List<String> fileVersions;
+  private final BlockSpool spool = new BlockSpool();
   private final RowStatistics validated = new RowStatistics();
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
 
@@ -35,44 +37,46 @@ final class LoadInput {
     this.loadTimeMicros = loadTimeMicros;
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     files = DataFiles.findFiles(request.patterns());
+    fileVersions = files.readVersions();
     rows = files.openRows(database, fields.getFields(), request.fileOptions());
     tiedRows = new TiedRows(database, source.definition(), loadTimeMicros);
   }
 
-  /** Runs the first pass, which throws the first error in file order. */
+  /** Reads the files, and throws the first error in file order. */
   RowStatistics validateRows(LoadProgress progress) {
     progress.onPhaseStarted(LoadProgress.Phase.VALIDATE, rows.getDeclaredRowCount());
-    // Files that are known to exceed the filter skip it, which saves them a pass.
-    boolean usesFilter = rows.getDeclaredRowCount() <= TieFilter.MAX_ROW_COUNT;
-    TieFilter filter = new TieFilter(TieFilter.MAX_ROW_COUNT);
-    encodeRows(
-        (block, firstPosition) -> {
-          validated.addBlock(block);
-          if (usesFilter) {
+    Predicate<RowBlockReader> mayTie;
+    try (TieFilter filter = new TieFilter(TieFilter.HEAP_BUDGET)) {
+      encodeRows(
+          (block, firstPosition) -> {
+            validated.addBlock(block);
             filter.addRows(block);
-          } else {
-            tiedRows.addRows(block, firstPosition, _ -> true);
-          }
-          progress.onRowsProcessed(block.getRowCount());
-        });
-    Predicate<RowBlockReader> mayTie = filter.findCandidates();
-    if (mayTie != null) {
-      encodeRowsAgain((block, firstPosition) -> tiedRows.addRows(block, firstPosition, mayTie));
+            spool.addBlock(block, firstPosition);
+            progress.onRowsProcessed(block.getRowCount());
+          });
+      mayTie = filter.findCandidates();
     }
-    tiedRows.findTies();
+    if (!files.readVersions().equals(fileVersions)) {
+      throw invalidArgument("the files changed during the load");
+    }
+    if (mayTie != null) {
+      spool.readBlocks((block, _, firstPosition) -> tiedRows.addRows(block, firstPosition, mayTie));
+      tiedRows.findTies();
+    }
     return validated;
   }
 
-  /**
-   * Runs the last pass, without the {@link TiedRows}. Several threads call {@code blockConsumer},
-   * which must not keep the block.
-   */
-  void readBlocks(Consumer<RowBlockWriter> blockConsumer) {
-    encodeRowsAgain(
-        (block, firstPosition) -> {
+  /** Passes on each block without the {@link TiedRows}, and its row count, on several threads. */
+  void readBlocks(ObjIntConsumer<byte[]> blockConsumer) {
+    spool.readBlocks(
+        (block, rowCount, firstPosition) -> {
+          if (tiedRows.getRowCount() == 0) {
+            blockConsumer.accept(block, rowCount);
+            return;
+          }
           RowBlockWriter remaining = tiedRows.removeTiedRows(block, firstPosition);
           if (remaining.getRowCount() > 0) {
-            blockConsumer.accept(remaining);
+            blockConsumer.accept(remaining.toByteArray(), remaining.getRowCount());
           }
         });
   }
@@ -94,16 +98,9 @@ final class LoadInput {
     return files.warnings();
   }
 
-  private void encodeRowsAgain(ObjLongConsumer<RowBlockWriter> onBlock) {
-    RowStatistics statistics = new RowStatistics();
-    encodeRows(
-        (block, firstPosition) -> {
-          statistics.addBlock(block);
-          onBlock.accept(block, firstPosition);
-        });
-    if (!statistics.hasSameRows(validated)) {
-      throw invalidArgument("the files changed during the load");
-    }
+  @Override
+  public void close() {
+    spool.close();
   }
 
   private void encodeRows(ObjLongConsumer<RowBlockWriter> onBlock) {

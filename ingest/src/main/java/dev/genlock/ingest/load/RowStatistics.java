@@ -8,16 +8,15 @@ import dev.genlock.core.row.RowHeader;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 
-/** A summary of one pass through the files, independent of the order of blocks. Thread-safe. */
+/** A summary of the rows of a load, independent of the order of blocks. Thread-safe. */
 final class RowStatistics {
   /** One key in this many is remembered, to estimate the number of distinct keys. */
   private static final int KEY_SAMPLING_INTERVAL = 1024;
 
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicLong rowBytes = new AtomicLong();
-  private final AtomicLong checksumSum = new AtomicLong();
+
   private final AtomicLong newestEventTimeMicros = new AtomicLong(Long.MIN_VALUE);
   private final AtomicLong oldestEventTimeMicros = new AtomicLong(Long.MAX_VALUE);
   private final Set<Long> sampledKeyHashes = ConcurrentHashMap.newKeySet();
@@ -44,9 +43,7 @@ final class RowStatistics {
         sampledKeyHashes.add(hash);
       }
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, block.size());
-    checksumSum.addAndGet(checksum.getValue());
+
     rowCount.addAndGet(block.getRowCount());
     rowBytes.addAndGet(byteCount);
     newestEventTimeMicros.accumulateAndGet(newestMicros, Math::max);
@@ -79,9 +76,5 @@ final class RowStatistics {
   /** Returns a row block with a uniform sample of the distinct keys. */
   byte[] getSampleRows() {
     return sampler.toBlock();
-  }
-
-  boolean hasSameRows(RowStatistics other) {
-    return getRowCount() == other.getRowCount() && checksumSum.get() == other.checksumSum.get();
   }
 }

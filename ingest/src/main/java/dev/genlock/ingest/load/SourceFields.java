@@ -12,6 +12,7 @@ import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.Field.Kind;
+import dev.genlock.ingest.file.VectorCursor;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +127,14 @@ public final class SourceFields {
     return values[values.length - 1] instanceof Boolean delete && delete;
   }
 
+  /** Returns whether the field is a column whose value only {@link #encodeRow} reads. */
+  boolean isPlainColumn(int fieldIndex) {
+    return fieldIndex > keyCount
+        && fieldIndex != createdTimeIndex
+        && fieldIndex <= keyCount + firstKeyColumn
+        && fieldIndex != keyCount + 1 + idColumn;
+  }
+
   /** Writes {@code values} as a source row or a tombstone, and returns its size. */
   public int encodeRow(
       @Nullable Object[] values, long eventTimeMicros, long createdTimeMicros, RowWriter writer) {
@@ -152,6 +161,10 @@ public final class SourceFields {
 
   /** Spares the common types, which already match their columns, a second coercion. */
   private static void setColumn(RowWriter writer, int column, @Nullable Object value) {
+    if (value instanceof VectorCursor cursor) {
+      cursor.copyValue(writer, column);
+      return;
+    }
     switch (value) {
       case Double number -> writer.setDouble(column, number);
       case Float number -> writer.setFloat(column, number);

@@ -6,9 +6,9 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,26 +17,33 @@ import org.jspecify.annotations.Nullable;
  * Keeps a 64-bit hash of each row's key and event time in the heap, which proves for most loads
  * that no rows tie, at a fraction of the cost of {@link TiedRows}.
  */
-final class TieFilter {
-  /** The hashes take 8 bytes each, and up to as much again while their buffers grow. */
-  static final long MAX_ROW_COUNT = Runtime.getRuntime().maxMemory() / 32;
+final class TieFilter implements AutoCloseable {
+  /**
+   * A permit for each hash that the loads of this process may hold. A hash takes 8 bytes, and up to
+   * as much again while its buffer grows.
+   */
+  static final Semaphore HEAP_BUDGET =
+      new Semaphore((int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 32));
 
-  private static final int PARTITION_BITS = 6;
+  private static final int PARTITION_BITS = 8;
 
-  private final long maxRowCount;
-  private final AtomicLong rowCount = new AtomicLong();
+  private final Semaphore budget;
+  private final AtomicInteger rowCount = new AtomicInteger();
+  private volatile boolean exceedsBudget;
   private final List<LongStream.Builder> partitions =
       Stream.generate(LongStream::builder).limit(1 << PARTITION_BITS).toList();
 
-  TieFilter(long maxRowCount) {
-    this.maxRowCount = maxRowCount;
+  TieFilter(Semaphore budget) {
+    this.budget = budget;
   }
 
   /** Thread-safe. */
   void addRows(RowBlockWriter block) {
-    if (rowCount.addAndGet(block.getRowCount()) > maxRowCount) {
+    if (exceedsBudget || !budget.tryAcquire(block.getRowCount())) {
+      exceedsBudget = true;
       return;
     }
+    rowCount.addAndGet(block.getRowCount());
     long[] hashes = new long[block.getRowCount()];
     RowBlockReader row = block.createReader();
     for (int index = 0; row.next(); index++) {
@@ -50,11 +57,11 @@ final class TieFilter {
   }
 
   /**
-   * Returns a test that accepts at least every row that ties, or null if none does. Beyond {@code
-   * maxRowCount} rows it accepts all. Must be called once, after the last {@link #addRows}.
+   * Returns a test that accepts at least every row that ties, or null if none does. Beyond the
+   * budget it accepts all. Must be called once, after the last {@link #addRows}.
    */
   @Nullable Predicate<RowBlockReader> findCandidates() {
-    if (rowCount.get() > maxRowCount) {
+    if (exceedsBudget) {
       return _ -> true;
     }
     long[] repeatedHashes =
@@ -65,12 +72,27 @@ final class TieFilter {
         : row -> Arrays.binarySearch(repeatedHashes, computeHash(row)) >= 0;
   }
 
+  /** Inserts the hashes into a table with linear probing, in which 0 marks a free slot. */
   private static LongStream findRepeatedHashes(LongStream.Builder partition) {
     long[] hashes = partition.build().toArray();
-    Arrays.sort(hashes);
-    return IntStream.range(1, hashes.length)
-        .filter(i -> hashes[i] == hashes[i - 1] && (i == 1 || hashes[i] != hashes[i - 2]))
-        .mapToLong(i -> hashes[i]);
+    long[] slots = new long[Integer.highestOneBit(hashes.length + 1) * 4];
+    LongStream.Builder repeatedHashes = LongStream.builder();
+    for (long hash : hashes) {
+      int slot = (int) hash & (slots.length - 1);
+      while (slots[slot] != 0 && slots[slot] != hash) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      if (slots[slot] == hash) {
+        repeatedHashes.add(hash);
+      }
+      slots[slot] = hash;
+    }
+    return repeatedHashes.build();
+  }
+
+  @Override
+  public void close() {
+    budget.release(rowCount.getAndSet(0));
   }
 
   private static long computeHash(RowBlockReader row) {

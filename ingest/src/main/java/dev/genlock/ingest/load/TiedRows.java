@@ -43,13 +43,13 @@ final class TiedRows {
   }
 
   /** Adds the candidates of a block whose first row has {@code firstPosition}. Thread-safe. */
-  void addRows(RowBlockWriter block, long firstPosition, Predicate<RowBlockReader> isCandidate) {
-    byte[] bytes = block.getBuffer();
+  void addRows(byte[] bytes, long firstPosition, Predicate<RowBlockReader> isCandidate) {
+
     long position = firstPosition;
     // An appender belongs to the thread that created it.
     try (DuckDBConnection connection = database.openConnection();
         DuckDBAppender appender = connection.createAppender("row_times")) {
-      for (var row = block.createReader(); row.next(); position++) {
+      for (var row = new RowBlockReader(bytes); row.next(); position++) {
         if (!isCandidate.test(row)) {
           continue;
         }
@@ -95,10 +95,8 @@ final class TiedRows {
   }
 
   /** Returns the rows of {@code block} that lose to no other row. Thread-safe. */
-  RowBlockWriter removeTiedRows(RowBlockWriter block, long firstPosition) {
-    return rowCount == 0
-        ? block
-        : RowTies.removeRows(block, index -> isTied(firstPosition + index));
+  RowBlockWriter removeTiedRows(byte[] block, long firstPosition) {
+    return RowTies.removeRows(new RowBlockReader(block), index -> isTied(firstPosition + index));
   }
 
   private void addPosition(long position) {

@@ -39,6 +39,7 @@ class ChunkedQueryTest {
       database.runChunkedQuery(
           sql,
           rowCount,
+          new DuckDatabase.ChunkRow(),
           row -> {
             for (int column = 0; column < EXPRESSIONS.size(); column++) {
               actual.add(row.getValue(column));
@@ -53,7 +54,8 @@ class ChunkedQueryTest {
     String sql =
         "SELECT CASE WHEN i < 900000 THEN i ELSE error('late') END FROM range(1000000) t(i)";
     try (DuckDatabase database = new DuckDatabase()) {
-      assertThatThrownBy(() -> database.runChunkedQuery(sql, 1_000_000, _ -> {}))
+      assertThatThrownBy(
+              () -> database.runChunkedQuery(sql, 1_000_000, new DuckDatabase.ChunkRow(), _ -> {}))
           .isInstanceOf(SQLException.class)
           .hasMessageContaining("late");
     }

@@ -120,10 +120,25 @@ class FileLoaderTest extends LoadFixture {
   }
 
   @Test
-  void fileThatChangesAfterValidationIsNotSealed() {
-    target.onCapacityCheck = () -> writeRows("1,2020-01-01,2");
-    assertThatThrownBy(() -> loadFiles(target, writeRows("1,2020-01-01,1")))
+  void fileThatChangesAfterValidationIsLoadedAsValidated() {
+    target.onCapacityCheck = () -> writeRows("1,2020-01-01,invalid");
+    loadFiles(target, writeRows("1,2020-01-01,1"));
+    assertThat(listValues()).containsExactly("1=1");
+  }
+
+  @Test
+  void fileThatChangesWhileItIsReadWritesNothing() {
+    LoadProgress rewriteFile =
+        new LoadProgress() {
+          @Override
+          public void onRowsProcessed(long rowCount) {
+            writeRows("1,2020-01-01,22");
+          }
+        };
+    LoadRequest request = LoadRequest.forPatterns(writeRows("1,2020-01-01,1"));
+    assertThatThrownBy(() -> FileLoader.loadFiles(target, request, rewriteFile))
         .hasMessageContaining("changed during the load");
+    assertThat(target.blocks).isEmpty();
     assertThat(target.seals).isEmpty();
   }
 
