@@ -17,7 +17,7 @@ final class LongCalls {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   private static final long FIRST_POLL_DELAY_NANOS = 20_000_000L;
-  private static final long MAX_POLL_DELAY_NANOS = 400_000_000L;
+  private static final long MAX_POLL_DELAY_NANOS = 100_000_000L;
 
   private final GenlockClient client;
   private final ClientContext context;

@@ -46,7 +46,57 @@ class LoadEndToEndTest {
       assertThat(replace.path("deleted_row_count").asInt()).isEqualTo(15_000);
       assertThat(readVector(cluster, 4999).at("/values/0").asDouble()).isEqualTo(4999);
       assertThat(readVector(cluster, 5000).at("/statuses/0").asString()).isEqualTo("NOT_FOUND");
+
+      assertSourcesLoadIndependently(cluster);
     }
+  }
+
+  private void assertSourcesLoadIndependently(TestCluster cluster) throws IOException {
+    cluster.applyView("second", "s");
+    cluster.applyView("third", "s");
+    Path file = writeRows(6000, "");
+    CommandResult result =
+        cluster
+            .runCommand(
+                "load",
+                "second_stats@1=" + file,
+                "prep_stats@1=" + file,
+                "missing@1=" + file,
+                "third_stats@1=" + file,
+                "--mode=replace",
+                "--parallel=2",
+                "--expect-rows=second_stats@1=7",
+                "--expect-rows=prep_stats@1=6000",
+                "--json")
+            .assertFailure(
+                ExitCodes.REFUSED, "second_stats@1: the files have 6000 rows", "missing@1: ");
+
+    assertThat(result.parseJson().path("loads").valueStream())
+        .map(
+            load ->
+                load.path("source").asString()
+                    + " "
+                    + load.at("/result/row_count").asInt(0)
+                    + " "
+                    + load.at("/error/code").asString(""))
+        .containsExactly(
+            "second_stats@1 0 INVALID_ARGUMENT",
+            "prep_stats@1 6000 ",
+            "missing@1 0 NOT_FOUND",
+            "third_stats@1 6000 ");
+    assertThat(readVector(cluster, 5999).at("/values/0").asDouble()).isEqualTo(5999);
+    assertThat(
+            cluster
+                .runForJson("get", "third@1", "restaurant_id=2")
+                .at("/vectors/0/values/0")
+                .asDouble())
+        .isEqualTo(120);
+    assertThat(
+            cluster
+                .runForJson("get", "second@1", "restaurant_id=2")
+                .at("/vectors/0/statuses/0")
+                .asString())
+        .isEqualTo("NOT_FOUND");
   }
 
   private Path writeRows(int rowCount, String lastLine) throws IOException {

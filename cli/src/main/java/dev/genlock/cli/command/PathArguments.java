@@ -19,7 +19,7 @@ public final class PathArguments {
   private static final Pattern PATH_LABEL = Pattern.compile("(.*=)?FILE|ROWS");
 
   /** The labels of text arguments that name a {@link DataLocation}. */
-  private static final Pattern LOCATION_LABEL = Pattern.compile("(.*=)?LOCATION");
+  private static final Pattern LOCATION_LABEL = Pattern.compile("(.*=)?LOCATION]?");
 
   /** May follow {@code NAME=}, but not the start of JSON. Path types leave only one slash. */
   private static final Pattern URL =

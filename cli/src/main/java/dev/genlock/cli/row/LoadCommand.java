@@ -8,40 +8,49 @@ import dev.genlock.cli.command.TimeArguments;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.ingest.load.ClusterLoadTarget;
-import dev.genlock.ingest.load.FileLoader;
+import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.LoadMode;
 import dev.genlock.ingest.load.LoadProgress;
 import dev.genlock.ingest.load.LoadRequest;
 import dev.genlock.ingest.load.LoadResult;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Loads files into a source generation. Rows go straight to the store nodes. */
 @Command(
     name = "load",
     description =
-        "Load CSV, JSON Lines or Parquet files into a source, and seal the load. One invalid row refuses them all.")
+        "Load CSV, JSON Lines or Parquet files into sources, and seal each load. One invalid row refuses all files of its source.")
 public final class LoadCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
   @Mixin private GatewayOptions gatewayOptions;
   @Mixin private Output output;
   @Mixin private DataFileOptions fileOptions;
 
-  @Parameters(index = "0", paramLabel = "SOURCE@N", description = "The source generation.")
+  @Parameters(
+      index = "0",
+      paramLabel = "SOURCE@N[=LOCATION]",
+      description =
+          "The source generation. To load several sources, write each argument as SOURCE@N=LOCATION.")
   private String source;
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
       paramLabel = "LOCATION",
       description =
           "A file, a directory, or a glob such as 'exports/**/*.parquet'; local or s3://.")
-  private List<String> patterns;
+  private List<String> patterns = List.of();
 
   @Option(
       names = "--mode",
@@ -59,9 +68,9 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--expect-rows",
-      paramLabel = "N",
-      description = "Refuse the load unless the files have exactly N rows.")
-  private @Nullable Long expectedRowCount;
+      paramLabel = "[SOURCE@N=]COUNT",
+      description = "Refuse the load unless the files have exactly COUNT rows.")
+  private List<String> expectedRowCounts = List.of();
 
   @Option(
       names = "--as-of",
@@ -77,9 +86,9 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--revision",
-      paramLabel = "REVISION",
+      paramLabel = "[SOURCE@N=]REVISION",
       description = "Required if the source declares one.")
-  private @Nullable String revision;
+  private List<String> revisions = List.of();
 
   @Option(
       names = "--created-time-column",
@@ -87,39 +96,98 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Orders a key's rows that have the same event time. Default: _created_time.")
   private @Nullable String createdTimeColumn;
 
+  @Option(
+      names = "--parallel",
+      paramLabel = "COUNT",
+      defaultValue = "4",
+      description = "How many sources are loaded at once. Default: ${DEFAULT-VALUE}.")
+  private int parallelLoadCount;
+
   @Override
   public Integer call() {
-    GenerationName generation = GenerationName.parse(source);
     if (maxDeleteFraction != null && mode != LoadMode.REPLACE) {
       throw GenlockException.invalidArgument(
           "--max-delete-fraction applies only to --mode replace");
     }
-    LoadRequest request =
-        new LoadRequest(
-            patterns,
-            mode,
-            expectedRowCount,
-            TimeArguments.parseTime("--as-of", asOf),
-            maxDeleteFraction,
-            createdTimeColumn,
-            fileOptions.toFileOptions(),
-            TimeArguments.parseCompleteSince(completeSince));
+    if (parallelLoadCount < 1) {
+      throw new ParameterException(
+          command.commandLine(), "--parallel is " + parallelLoadCount + "; expected at least 1");
+    }
+    LoadArguments arguments =
+        new LoadArguments(command.commandLine(), source, patterns, expectedRowCounts, revisions);
+    List<ConcurrentLoads.Load> loads =
+        arguments.listSources().stream()
+            .map(
+                generation ->
+                    new ConcurrentLoads.Load(
+                        generation,
+                        arguments.findRevision(generation),
+                        createRequest(arguments, generation)))
+            .toList();
+    // DuckDB unpacks its native library while the client connects.
+    try (ExecutorService preloader = Executors.newSingleThreadExecutor()) {
+      preloader.execute(() -> new DuckDatabase().close());
+      return arguments.namesEachSource() ? loadSources(loads) : loadSource(loads.getFirst());
+    }
+  }
+
+  private LoadRequest createRequest(LoadArguments arguments, GenerationName generation) {
+    return new LoadRequest(
+        arguments.getPatterns(generation),
+        mode,
+        arguments.findExpectedRowCount(generation),
+        TimeArguments.parseTime("--as-of", asOf),
+        maxDeleteFraction,
+        createdTimeColumn,
+        fileOptions.toFileOptions(),
+        TimeArguments.parseCompleteSince(completeSince));
+  }
+
+  private int loadSource(ConcurrentLoads.Load load) {
     LoadResult result;
     try (GenlockClient client = gatewayOptions.connectToStores();
         LoadProgressBar bar = new LoadProgressBar()) {
-      result =
-          FileLoader.loadFiles(
-              new ClusterLoadTarget(client, generation, revision),
-              request,
-              output.isInteractive() ? bar : LoadProgress.NONE);
+      result = load.loadFiles(client, output.isInteractive() ? bar : LoadProgress.NONE);
     }
-    result.warnings().forEach(warning -> output.printMessage("warning: " + warning));
+    printWarnings("", result);
+    output.printResult(result, () -> formatResult(load.source(), result));
+    return ExitCodes.SUCCESS;
+  }
+
+  private int loadSources(List<ConcurrentLoads.Load> loads) {
+    List<ConcurrentLoads.Outcome> outcomes;
+    try (SourcesProgressBar bar = new SourcesProgressBar(loads.size(), output.isInteractive())) {
+      outcomes =
+          ConcurrentLoads.runLoads(loads, parallelLoadCount, gatewayOptions::connectToStores, bar);
+    }
+    int exitCode = ExitCodes.SUCCESS;
+    for (ConcurrentLoads.Outcome outcome : outcomes) {
+      if (outcome.result() != null) {
+        printWarnings(outcome.source() + ": ", outcome.result());
+        output.printText(formatResult(GenerationName.parse(outcome.source()), outcome.result()));
+      }
+      if (outcome.error() != null) {
+        output.printMessage(
+            "error: %s: %s: %s"
+                .formatted(outcome.error().code(), outcome.source(), outcome.error().message()));
+        exitCode = Math.max(exitCode, ExitCodes.fromErrorCode(outcome.error().code()));
+      }
+    }
+    long loadedCount = outcomes.stream().filter(outcome -> outcome.result() != null).count();
+    output.printResult(
+        Map.of("loads", outcomes),
+        () ->
+            "Loaded %d of %s.".formatted(loadedCount, Output.formatCount(loads.size(), "source")));
+    return exitCode;
+  }
+
+  private void printWarnings(String prefix, LoadResult result) {
+    result.warnings().forEach(warning -> output.printMessage("warning: " + prefix + warning));
     SupersededRows.printWarning(
         output,
+        prefix,
         result.supersededRowCount(),
         mode == LoadMode.MERGE ? " To serve a snapshot as it is, use --mode replace." : "");
-    output.printResult(result, () -> formatResult(generation, result));
-    return ExitCodes.SUCCESS;
   }
 
   private String formatResult(GenerationName generation, LoadResult result) {

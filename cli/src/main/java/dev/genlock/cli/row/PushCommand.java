@@ -100,7 +100,10 @@ public final class PushCommand extends GatewayCommand {
     long rowCount = reply.path("row_count").asLong();
     long supersededRowCount = reply.path("superseded_row_count").asLong(0);
     SupersededRows.printWarning(
-        output, supersededRowCount, overwrite ? "" : " To correct a stored row, use --overwrite.");
+        output,
+        "",
+        supersededRowCount,
+        overwrite ? "" : " To correct a stored row, use --overwrite.");
     output.printResult(
         reply,
         () ->

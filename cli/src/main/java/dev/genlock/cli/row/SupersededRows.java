@@ -7,13 +7,15 @@ final class SupersededRows {
   private SupersededRows() {}
 
   /** Prints nothing if {@code rowCount} is 0. {@code remedy} ends the warning. */
-  static void printWarning(Output output, long rowCount, String remedy) {
+  static void printWarning(Output output, String prefix, long rowCount, String remedy) {
     if (rowCount > 0) {
       output.printMessage(
-          ("warning: %s superseded and not served. Such a row loses to a newer row of its key, or is"
+          ("warning: %s%s superseded and not served. Such a row loses to a newer row of its key, or is"
                   + " dated before a replace load, the retention or an erasure.%s")
               .formatted(
-                  Output.formatCount(rowCount, "row") + (rowCount == 1 ? " is" : " are"), remedy));
+                  prefix,
+                  Output.formatCount(rowCount, "row") + (rowCount == 1 ? " is" : " are"),
+                  remedy));
     }
   }
 }

@@ -6,6 +6,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.SourceAssignments;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.cli.command.TimeArguments;
 import dev.genlock.core.definition.GenerationName;
@@ -27,7 +28,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -141,16 +141,18 @@ public final class TrainingSetCommand implements Callable<Integer> {
   }
 
   private Map<GenerationName, TrainingSetRequest.History> parseHistories() {
-    Map<GenerationName, List<String>> patterns = parseAssignments("--source", sources);
+    Map<GenerationName, List<String>> patterns = SourceAssignments.parseValues("--source", sources);
     Map<GenerationName, List<TrainingSetRequest.Snapshot>> snapshotsBySource = parseSnapshots();
     snapshotsBySource.keySet().forEach(source -> patterns.putIfAbsent(source, List.of()));
     Map<GenerationName, List<String>> correctionPatterns =
-        parseAssignments("--correction", corrections);
+        SourceAssignments.parseValues("--correction", corrections);
     correctionPatterns.keySet().forEach(source -> patterns.putIfAbsent(source, List.of()));
     Map<GenerationName, String> columns =
-        parseSingleValues("--created-time-column", "column", createdTimeColumns, patterns.keySet());
+        SourceAssignments.parseSingleValues(
+            "--created-time-column", "column", createdTimeColumns, patterns.keySet());
     Map<GenerationName, String> sinceTimes =
-        parseSingleValues("--complete-since", "time", completeSinceTimes, patterns.keySet());
+        SourceAssignments.parseSingleValues(
+            "--complete-since", "time", completeSinceTimes, patterns.keySet());
     Map<GenerationName, TrainingSetRequest.History> histories = new LinkedHashMap<>();
     patterns.forEach(
         (source, files) -> {
@@ -164,22 +166,6 @@ public final class TrainingSetCommand implements Callable<Integer> {
                   TimeArguments.parseCompleteSince(sinceTimes.get(source))));
         });
     return histories;
-  }
-
-  private static Map<GenerationName, String> parseSingleValues(
-      String option, String noun, List<String> arguments, Set<GenerationName> sources) {
-    Map<GenerationName, String> values = new LinkedHashMap<>();
-    parseAssignments(option, arguments)
-        .forEach(
-            (source, texts) -> {
-              if (!sources.contains(source) || texts.size() > 1) {
-                throw invalidArgument(
-                    "%s %s=%s: expected one %s of one of %s"
-                        .formatted(option, source, String.join(",", texts), noun, sources));
-              }
-              values.put(source, texts.getFirst());
-            });
-    return values;
   }
 
   private Map<GenerationName, List<TrainingSetRequest.Snapshot>> parseSnapshots() {
@@ -201,20 +187,6 @@ public final class TrainingSetCommand implements Callable<Integer> {
           .add(new TrainingSetRequest.Snapshot(parts.group(3), asOfTime));
     }
     return snapshotsBySource;
-  }
-
-  private static Map<GenerationName, List<String>> parseAssignments(
-      String option, List<String> arguments) {
-    Map<GenerationName, List<String>> values = new LinkedHashMap<>();
-    for (String argument : arguments) {
-      String[] parts = argument.split("=", 2);
-      if (parts.length < 2 || parts[1].isEmpty()) {
-        throw invalidArgument(
-            "%s %s: expected SOURCE@N=VALUE".formatted(option, formatValue(argument)));
-      }
-      values.computeIfAbsent(GenerationName.parse(parts[0]), _ -> new ArrayList<>()).add(parts[1]);
-    }
-    return values;
   }
 
   private String formatResult(TrainingSetResult result, DataLocation manifestCopy) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -90,7 +91,9 @@ public final class WriteDispatcher {
   static final class Fragment {
     final Call call;
     final Topology.Shard shard;
-    final RowBlockWriter rows = new RowBlockWriter(0);
+    final RowBlockWriter rows;
+
+    private final QueueKey queueKey;
 
     /** The version of the shard map that assigned the rows to {@code shard}. */
     final int mapVersion;
@@ -98,7 +101,10 @@ public final class WriteDispatcher {
     /** True once the fragment must travel alone, so that a refusal can be attributed. */
     boolean isolated;
 
-    private Fragment(Call call, Topology.Shard shard, int mapVersion) {
+    private Fragment(
+        Call call, Topology.Shard shard, QueueKey queueKey, int mapVersion, int initialCapacity) {
+      this.queueKey = queueKey;
+      rows = new RowBlockWriter(initialCapacity);
       this.call = call;
       this.shard = shard;
       this.mapVersion = mapVersion;
@@ -108,7 +114,7 @@ public final class WriteDispatcher {
     List<Fragment> splitRows() {
       List<Fragment> parts = new ArrayList<>();
       for (RowBlockReader row = rows.createReader(); row.next(); ) {
-        Fragment part = new Fragment(call, shard, mapVersion);
+        Fragment part = new Fragment(call, shard, queueKey, mapVersion, 0);
         part.rows.append(row.getTableId(), row);
         parts.add(part);
       }
@@ -306,17 +312,34 @@ public final class WriteDispatcher {
 
   private void enqueueRows(Call call, RowBlockReader reader) {
     Map<QueueKey, Fragment> openFragments = new LinkedHashMap<>();
+    // Spares most rows the hash of a queue key.
+    Map<Topology.Shard, @Nullable Fragment> lastFragments = new IdentityHashMap<>(4);
     byte[] block = reader.getBuffer();
+    // A shard's share of a bulk write is predictable, so its buffer rarely has to grow.
+    int expectedBytes =
+        call.mode.isBulk() ? block.length / call.shardMap.listShards().size() * 9 / 8 : 0;
     while (reader.next()) {
       int keyOffset = reader.getKeyOffset();
       int keyLength = reader.getKeyLength();
       Topology.Shard shard = call.shardMap.getShard(KeyHash.compute(block, keyOffset, keyLength));
-      QueueKey queueKey = getQueueKey(shard.id, call.mode, reader.getTableId());
-      Fragment fragment = openFragments.get(queueKey);
+      Fragment fragment = lastFragments.get(shard);
+      if (fragment == null
+          || fragment.queueKey.costlySourceId() != getCostlySourceId(reader.getTableId())) {
+        fragment = openFragments.get(getQueueKey(shard.id, call.mode, reader.getTableId()));
+        lastFragments.put(shard, fragment);
+      }
       if (fragment == null
           || fragment.rows.size() + keyLength + reader.getRowLength()
-              > queueKey.getMaxFragmentBytes()) {
-        fragment = new Fragment(call, shard, call.shardMap.getVersion());
+              > fragment.queueKey.getMaxFragmentBytes()) {
+        QueueKey queueKey = getQueueKey(shard.id, call.mode, reader.getTableId());
+        fragment =
+            new Fragment(
+                call,
+                shard,
+                queueKey,
+                call.shardMap.getVersion(),
+                Math.min(expectedBytes, queueKey.getMaxFragmentBytes()));
+        lastFragments.put(shard, fragment);
         openFragments.put(queueKey, fragment);
         call.unsavedFragmentCount++;
         shardQueues
@@ -336,8 +359,11 @@ public final class WriteDispatcher {
   }
 
   private QueueKey getQueueKey(int shardId, WriteMode mode, int sourceId) {
-    return new QueueKey(
-        shardId, mode, sourceId > 0 && costlySourceIds.get(sourceId) ? sourceId : 0);
+    return new QueueKey(shardId, mode, getCostlySourceId(sourceId));
+  }
+
+  private int getCostlySourceId(int sourceId) {
+    return sourceId > 0 && costlySourceIds.get(sourceId) ? sourceId : 0;
   }
 
   /** Gives each of these sources shard queues of its own from now on. */
