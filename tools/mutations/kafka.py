@@ -8,6 +8,12 @@ def create_mutation(name: str, class_name: str, original: str, changed: str, tes
 
 
 MUTATIONS = [
+    Mutation(
+        "speculative-row-of-an-old-state",
+        [("WaitingDecoder", "prepared.decoderState() == decoder.getState()", "true")],
+        "ingest",
+        "RecordOrderTest",
+    ),
     create_mutation(
         "partition-tag",
         "RecordPositioner",

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,11 @@ final class PayloadParser {
   private final @Nullable SchemaRegistryClient registry;
   private final FieldSelector fieldSelector;
   private final boolean convertsJsonTypes;
+  private final boolean fetchesSchemas;
+
+  /** Shared with the copies, whose readers are their own. */
+  private final Map<Integer, RegisteredSchema> fetchedSchemas;
+
   private final Map<Integer, CachedSchema> schemas = new HashMap<>();
 
   /**
@@ -40,6 +46,21 @@ final class PayloadParser {
     this.registry = registry;
     this.fieldSelector = fieldSelector;
     this.convertsJsonTypes = convertsJsonTypes;
+    fetchesSchemas = true;
+    fetchedSchemas = new ConcurrentHashMap<>();
+  }
+
+  /**
+   * Creates a parser for another thread. It throws a retryable {@link SchemaRegistryException} for
+   * a schema that {@code original} has not fetched.
+   */
+  PayloadParser(PayloadParser original, FieldSelector fieldSelector) {
+    subject = original.subject;
+    registry = original.registry;
+    this.fieldSelector = fieldSelector;
+    convertsJsonTypes = original.convertsJsonTypes;
+    fetchesSchemas = false;
+    fetchedSchemas = original.fetchedSchemas;
   }
 
   /** Returns whether {@code bytes} start with the id of a schema that can be looked up. */
@@ -55,7 +76,11 @@ final class PayloadParser {
     int id = ByteBuffer.wrap(bytes).getInt(1);
     CachedSchema schema = schemas.get(id);
     if (schema == null) {
-      RegisteredSchema registered = registry.fetchSchema(id, subject);
+      RegisteredSchema registered =
+          fetchesSchemas ? registry.fetchSchema(id, subject) : fetchedSchemas.get(id);
+      if (registered == null) {
+        throw new SchemaRegistryException("schema " + id + " has not been fetched", true, null);
+      }
       schema =
           new CachedSchema(
               id,
@@ -64,7 +89,9 @@ final class PayloadParser {
               createReader(id, registered));
       if (schemas.size() == MAX_CACHED_SCHEMA_COUNT) {
         schemas.clear();
+        fetchedSchemas.clear();
       }
+      fetchedSchemas.put(id, registered);
       schemas.put(id, schema);
     }
     return schema;

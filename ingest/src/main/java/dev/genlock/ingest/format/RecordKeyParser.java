@@ -59,13 +59,25 @@ public final class RecordKeyParser {
     payloadParser = new PayloadParser(topic + "-key", registry, new KeySelector(), isChangeStream);
   }
 
-  /** Returns the bits of what the rows have shown, for {@link #addObservations} after a restart. */
+  /**
+   * Creates a parser for another thread, which knows only the schemas that {@code original}
+   * fetches.
+   */
+  public RecordKeyParser(RecordKeyParser original) {
+    codec = original.codec;
+    keyFields = original.keyFields;
+    configuredFormat = original.configuredFormat;
+    isChangeStream = original.isChangeStream;
+    payloadParser = new PayloadParser(original.payloadParser, new KeySelector());
+  }
+
+  /** Returns the bits of what the rows have shown, for {@link #setObservations} after a restart. */
   public int getObservations() {
     return observations;
   }
 
-  public void addObservations(int savedObservations) {
-    observations |= savedObservations;
+  public void setObservations(int savedObservations) {
+    observations = savedObservations;
   }
 
   /**

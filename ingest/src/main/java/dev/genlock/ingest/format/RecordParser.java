@@ -19,6 +19,8 @@ public final class RecordParser {
   public static final String COMMIT_TIME_FIELD = "commit_time";
 
   private final RecordFormat format;
+  private final @Nullable Envelope envelope;
+  private final DeclaredFields declaredFields;
   private final PayloadParser payloadParser;
   private final FieldSelector fieldSelector;
 
@@ -32,15 +34,32 @@ public final class RecordParser {
       @Nullable SchemaRegistryClient registry,
       Set<String> declaredNames) {
     this.format = format;
-    DeclaredFields declaredFields = new DeclaredFields(declaredNames);
-    fieldSelector =
-        switch (envelope) {
-          case null -> new ChangeStreamDetector(declaredFields);
-          case NONE -> declaredFields;
-          case DEBEZIUM -> new DebeziumEnvelope(declaredFields);
-        };
+    this.envelope = envelope;
+    declaredFields = new DeclaredFields(declaredNames);
+    fieldSelector = createSelector(envelope, declaredFields);
     payloadParser =
         new PayloadParser(topic + "-value", registry, fieldSelector, envelope == Envelope.DEBEZIUM);
+  }
+
+  /**
+   * Creates a parser for another thread, which knows only the schemas that {@code original}
+   * fetches.
+   */
+  public RecordParser(RecordParser original) {
+    format = original.format;
+    envelope = original.envelope;
+    declaredFields = original.declaredFields;
+    fieldSelector = createSelector(envelope, declaredFields);
+    payloadParser = new PayloadParser(original.payloadParser, fieldSelector);
+  }
+
+  private static FieldSelector createSelector(
+      @Nullable Envelope envelope, DeclaredFields declaredFields) {
+    return switch (envelope) {
+      case null -> new ChangeStreamDetector(declaredFields);
+      case NONE -> declaredFields;
+      case DEBEZIUM -> new DebeziumEnvelope(declaredFields);
+    };
   }
 
   /** Returns the row, or null for a change event that deletes the record's key. */

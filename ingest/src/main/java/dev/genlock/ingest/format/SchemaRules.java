@@ -5,10 +5,10 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Refuses the fields whose values a rule of their schema transforms on read, such as encrypted
- * ones, because this reader applies no rule. Not thread-safe.
+ * ones, because this reader applies no rule. Thread-safe.
  */
 final class SchemaRules {
   static final String TAGS_PROPERTY = "confluent:tags";
@@ -29,7 +29,7 @@ final class SchemaRules {
   private final int schemaId;
   private final JsonNode tagsByWildcard;
   private final Map<String, JsonNode> rulesByTag = new HashMap<>();
-  private final Set<String> checkedNames = new HashSet<>();
+  private final Set<String> checkedNames = ConcurrentHashMap.newKeySet();
 
   /**
    * Throws {@link SchemaRegistryException} for a rule in {@code reply} that may change any field.

@@ -98,6 +98,9 @@ public record IngestSettings(
     Map<String, Object> properties = new HashMap<>();
     // The limits of a fetch count compressed bytes, so only this bounds the heap that a poll takes.
     properties.put("max.poll.records", "16");
+    // The operating system sizes the socket's buffer. The default of 64 KiB splits each fetch into
+    // many reads.
+    properties.put("receive.buffer.bytes", "-1");
     properties.putAll(kafkaProperties);
     properties.putAll(REQUIRED_PROPERTIES);
     // Positions are kept in Genlock, so the consumer needs no group and no permission for one.

@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.Tags;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,7 @@ public final class KafkaIngester implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaIngester.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final int READ_AHEAD_BYTES = 4 << 20;
   private static final long MIN_INTERVAL_MICROS = 100_000;
   private static final long MAX_INTERVAL_MICROS = 5_000_000;
 
@@ -65,7 +67,11 @@ public final class KafkaIngester implements AutoCloseable {
                 source,
                 records,
                 new SessionRowSink(client, writer, settings, isStopping),
-                new WaitingDecoder(new RecordDecoder(source, settings, schemaRegistry), isStopping),
+                new WaitingDecoder(
+                    new RecordDecoder(source, settings, schemaRegistry),
+                    ForkJoinPool.commonPool(),
+                    isStopping),
+                READ_AHEAD_BYTES,
                 new RecordClock(
                     client::getClusterTimeMicros, client::getMaxClusterTimeMicros, isStopping),
                 IngestMetrics.register(meters, tags)));

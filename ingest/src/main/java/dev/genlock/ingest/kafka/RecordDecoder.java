@@ -87,6 +87,25 @@ final class RecordDecoder {
             settings.topic(), keyCodec, settings.keyFormat(), settings.envelope(), registry);
   }
 
+  private RecordDecoder(RecordDecoder original) {
+    source = original.source;
+    settings = original.settings;
+    encoder = new SourceRowEncoder(source.definition());
+    groupingKeys = new GroupingKeys(source.definition());
+    keyFields = original.keyFields;
+    timestampFields.addAll(original.timestampFields);
+    parser = new RecordParser(original.parser);
+    keyParser = new RecordKeyParser(original.keyParser);
+  }
+
+  /**
+   * Returns a decoder for another thread, which fails on a schema that this one has not fetched.
+   * Thread-safe.
+   */
+  RecordDecoder copyWithoutFetches() {
+    return new RecordDecoder(this);
+  }
+
   /**
    * Returns the row or delete that {@code record} states, or null if it needs no write. The result
    * must not depend on the clock, because a replay must give the same one.
@@ -116,9 +135,9 @@ final class RecordDecoder {
     return keyParser.getObservations();
   }
 
-  /** Restores {@code state}, a result of {@link #getState}, before the first record. */
+  /** Restores {@code state}, a result of {@link #getState}. */
   void restoreState(int state) {
-    keyParser.addObservations(state);
+    keyParser.setObservations(state);
   }
 
   /**

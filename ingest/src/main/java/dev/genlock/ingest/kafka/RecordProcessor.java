@@ -6,6 +6,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.UnknownSchemaException;
+import dev.genlock.ingest.kafka.ParallelDecoder.PreparedRecord;
 import dev.genlock.ingest.kafka.RecordStopException.Progress;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -46,7 +47,8 @@ final class RecordProcessor {
   }
 
   /** Takes the next record of {@code cursor}'s partition, or throws {@link RecordStopException}. */
-  void processRecord(ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor) {
+  void processRecord(PreparedRecord prepared, PartitionCursor cursor) {
+    ConsumerRecord<byte[], byte[]> record = prepared.record();
     Set<StopOverrides.RecordId> skippedRecords = settings.overrides().skippedRecords();
     if (!skippedRecords.isEmpty()
         && skippedRecords.contains(
@@ -57,7 +59,7 @@ final class RecordProcessor {
     DecodedRow row;
     byte[] bytes;
     try {
-      row = decodeRecord(record);
+      row = decodeRecord(prepared);
       if (row == null) {
         return;
       }
@@ -96,8 +98,8 @@ final class RecordProcessor {
     pipeline.addRow(record.partition(), row, bytes, cursor.getMaxTimestampMillis());
   }
 
-  private @Nullable DecodedRow decodeRecord(ConsumerRecord<byte[], byte[]> record) {
-    DecodedRow row = context.decoder().decodeRecord(record);
+  private @Nullable DecodedRow decodeRecord(PreparedRecord prepared) {
+    DecodedRow row = context.decoder().decodeRecord(prepared);
     if (row == null) {
       return null;
     }

@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.kafka.KafkaResumeState.Partition;
+import dev.genlock.ingest.kafka.ParallelDecoder.PreparedRecord;
 import dev.genlock.ingest.kafka.RecordSource.LogRange;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
 import java.time.Duration;
@@ -12,12 +13,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,7 +183,7 @@ final class TopicPass {
         - cursors.stream().mapToLong(PartitionCursor::getNextOffset).sum();
   }
 
-  /** The outcome of one poll. */
+  /** The outcome of {@link #pollRecords}. */
   enum PollResult {
     RECORDS,
     EMPTY,
@@ -191,11 +191,21 @@ final class TopicPass {
     INVALID_POSITION
   }
 
+  /**
+   * Processes the records that are available within {@code timeout}, up to the read-ahead limit.
+   */
   PollResult pollRecords(Duration timeout) {
-    ConsumerRecords<byte[], byte[]> records;
-    try {
-      records = context.records().pollRecords(timeout);
-    } catch (OffsetOutOfRangeException error) {
+    PolledBatch batch = new PolledBatch(context, timeout);
+    boolean isValid = true;
+    for (PolledBatch.Poll poll : batch.getPolls()) {
+      for (CompletableFuture<List<PreparedRecord>> records : poll.recordsByPartition()) {
+        isValid &= readPartition(records.join());
+      }
+      // These also pass transaction markers, aborted records and compacted offsets.
+      poll.nextOffsets().forEach((partition, next) -> skipTo(partition.partition(), next.offset()));
+    }
+    OffsetOutOfRangeException error = batch.getError();
+    if (error != null) {
       error
           .offsetOutOfRangePartitions()
           .forEach(
@@ -203,30 +213,22 @@ final class TopicPass {
                   cursors
                       .get(partition.partition())
                       .markRefused(offset, error instanceof LogTruncationException));
+    }
+    if (!isValid || error != null) {
       return PollResult.INVALID_POSITION;
     }
-    boolean isValid = true;
-    for (TopicPartition partition : records.partitions()) {
-      isValid &= readPartition(partition.partition(), records.records(partition));
-    }
-    // These also pass transaction markers, aborted records and compacted offsets.
-    records
-        .nextOffsets()
-        .forEach((partition, next) -> skipTo(partition.partition(), next.offset()));
-    if (!isValid) {
-      return PollResult.INVALID_POSITION;
-    }
-    return records.isEmpty() ? PollResult.EMPTY : PollResult.RECORDS;
+    return batch.hasRecords() ? PollResult.RECORDS : PollResult.EMPTY;
   }
 
-  /** Returns false if the log of {@code partition} was truncated. */
-  private boolean readPartition(int partition, List<ConsumerRecord<byte[], byte[]>> records) {
-    PartitionCursor cursor = cursors.get(partition);
-    for (ConsumerRecord<byte[], byte[]> record : records) {
+  /** Returns false if the log of the partition of {@code records} was truncated. */
+  private boolean readPartition(List<PreparedRecord> records) {
+    for (PreparedRecord prepared : records) {
+      ConsumerRecord<byte[], byte[]> record = prepared.record();
+      PartitionCursor cursor = cursors.get(record.partition());
       int leaderEpoch = record.leaderEpoch().orElse(RecordSource.UNKNOWN_EPOCH);
-      if (record.offset() >= cursor.getNextOffset()) {
-        skipTo(partition, record.offset());
-        processor.processRecord(record, cursor);
+      if (record.offset() >= cursor.getNextOffset() && !cursor.isTruncated()) {
+        skipTo(record.partition(), record.offset());
+        processor.processRecord(prepared, cursor);
         cursor.advancePastRecord(record.offset(), leaderEpoch);
       } else if (!cursor.checkRereadRecord(leaderEpoch)) {
         return false;

@@ -1,7 +1,11 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.ingest.format.SchemaRegistryException;
+import dev.genlock.ingest.kafka.ParallelDecoder.PreparedRecord;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -17,10 +21,12 @@ final class WaitingDecoder {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final RecordDecoder decoder;
+  private final ParallelDecoder parallelDecoder;
   private final BooleanSupplier isStopping;
   private volatile boolean isWaiting;
 
-  WaitingDecoder(RecordDecoder decoder, BooleanSupplier isStopping) {
+  WaitingDecoder(RecordDecoder decoder, Executor executor, BooleanSupplier isStopping) {
+    parallelDecoder = new ParallelDecoder(decoder, executor);
     this.decoder = decoder;
     this.isStopping = isStopping;
   }
@@ -42,11 +48,20 @@ final class WaitingDecoder {
     decoder.restoreState(state);
   }
 
-  @Nullable DecodedRow decodeRecord(ConsumerRecord<byte[], byte[]> record) {
+  /** Starts to decode {@code records} on other threads. */
+  CompletableFuture<List<PreparedRecord>> prepareRecords(
+      List<ConsumerRecord<byte[], byte[]>> records) {
+    return parallelDecoder.prepareRecords(records, decoder.getState());
+  }
+
+  @Nullable DecodedRow decodeRecord(PreparedRecord prepared) {
+    if (prepared.row() != null && prepared.decoderState() == decoder.getState()) {
+      return prepared.row();
+    }
     try {
       while (true) {
         try {
-          return decoder.decodeRecord(record);
+          return decoder.decodeRecord(prepared.record());
         } catch (SchemaRegistryException error) {
           if (!error.isRetryable() || isStopping.getAsBoolean()) {
             throw error;

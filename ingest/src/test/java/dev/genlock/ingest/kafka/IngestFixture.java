@@ -24,6 +24,7 @@ class IngestFixture {
   final IngestMetrics metrics = IngestMetrics.register(new SimpleMeterRegistry(), Tags.empty());
   MemoryTopic topic = new MemoryTopic("stats", 1);
   long nowMicros = START_MICROS;
+  int readAheadBytes;
   StopOverrides overrides = StopOverrides.NONE;
   List<Integer> projectionIds = List.of();
   @Nullable String inputName;
@@ -67,7 +68,9 @@ class IngestFixture {
             source,
             topic.openSource(random),
             generation.openSink(writer),
-            new WaitingDecoder(new RecordDecoder(source, settings, null), () -> false),
+            new WaitingDecoder(
+                new RecordDecoder(source, settings, null), Runnable::run, () -> false),
+            readAheadBytes,
             new RecordClock(() -> ++nowMicros, () -> nowMicros, () -> false),
             metrics));
   }

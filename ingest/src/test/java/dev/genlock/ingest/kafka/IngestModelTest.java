@@ -45,7 +45,7 @@ class IngestModelTest {
   @ParameterizedTest
   @EnumSource(TieOrder.class)
   void everyHistoryGivesTheRowsOfOneCleanPass(TieOrder tieOrder) {
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
       History history = new History(seed, tieOrder, false);
       history.runSteps();
       history.runNode("first");
@@ -71,7 +71,7 @@ class IngestModelTest {
   @EnumSource(TieOrder.class)
   void noStatedIntervalHoldsALostRecord(TieOrder tieOrder) {
     int lossCount = 0;
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
       History history = new History(seed, tieOrder, true);
       history.runSteps();
       history.runNode("first");
@@ -81,7 +81,7 @@ class IngestModelTest {
       assertThat(last.untilMicros()).as("seed %d", seed).isGreaterThanOrEqualTo(last.sinceMicros());
       lossCount += history.metrics.losses().count() > 0 ? 1 : 0;
     }
-    assertThat(lossCount).isGreaterThan(SEED_COUNT / 4);
+    assertThat(lossCount).isGreaterThan(SEED_COUNT / 2);
   }
 
   private static final class History extends IngestFixture {
@@ -101,6 +101,7 @@ class IngestModelTest {
       this.tieOrder = tieOrder;
       this.losesRecords = losesRecords;
       isCompacted = seed % 2 == 0;
+      readAheadBytes = seed < SEED_COUNT ? 0 : 2000;
       topic = new MemoryTopic("stats", PARTITION_COUNT);
       if (isCompacted) {
         topic.enableCompaction(losesRecords ? DELETE_RETENTION : Duration.ofDays(1));

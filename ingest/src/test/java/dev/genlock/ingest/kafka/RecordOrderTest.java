@@ -147,6 +147,15 @@ class RecordOrderTest extends IngestFixture {
     assertThat(generation.readValue("a")).isEqualTo(1);
   }
 
+  @Test
+  void deleteThatWasDecodedAheadObeysTheRecordKeysOfEarlierRows() {
+    readAheadBytes = Integer.MAX_VALUE;
+    topic.append(0, MILLIS, "b", formatRow("a", MICROS, 1));
+    sendDelete("b", MILLIS + 1);
+
+    assertStops("offset 1", "--key-format");
+  }
+
   /** Kafka Connect takes another snapshot if it has lost its offsets, and omits the deletes. */
   @ParameterizedTest
   @ValueSource(
