@@ -124,6 +124,10 @@ final class DataVersionRouter {
   private Result addWrittenRow(
       ShardState state, Write.Kind kind, IndexedSource source, RowBlockReader key, long nowMicros) {
     if (!filter.isRetained(row, getWriteFloorMicros(source.generation(), nowMicros))) {
+      if (filter.isErased(row)) {
+        removeErasedRow(state, source.getId(), key);
+        removeErasedRow(state, TableIds.toStaged(source.getId()), key);
+      }
       return Result.SUPERSEDED;
     }
     boolean hasStoredRow = findStoredRow(state, source.getId(), key);
@@ -160,6 +164,20 @@ final class DataVersionRouter {
       addToTable(state, TableIds.toStaged(source.getId()), key, staged.asOfMicros());
     }
     return result;
+  }
+
+  /**
+   * Does the sweep's work for a key whose write an erasure drops. Reads would otherwise return the
+   * older row after that write's acknowledgement.
+   */
+  private void removeErasedRow(ShardState state, int tableId, RowBlockReader key) {
+    if (!entry.findCurrentRow(state, tableId, keyHash, key)
+        || !filter.isErased(entry.getCurrentRow(storedRow))) {
+      return;
+    }
+    filter.replaceErasedRow(storedRow);
+    int length = filter.isErased(storedRow) ? 0 : storedRow.length;
+    entry.addSourceRow(tableId, keyHash, key, storedRow.bytes, storedRow.offset, length);
   }
 
   private static long getWriteFloorMicros(SourceGeneration generation, long nowMicros) {

@@ -65,6 +65,20 @@ class SweeperTest {
   }
 
   @Test
+  void writeThatAnErasureDropsRemovesTheOlderRowBeforeTheSweep() {
+    shard.push(new Row(1, 940, 1.0), new Row(2, 940, 2.0));
+    shard.hasLease = false;
+    shard.addErasure(1);
+    shard.runUntilIdle();
+    assertThat(shard.read(1)).isEqualTo(1.0);
+
+    assertThat(shard.push(new Row(1, 950, 3.0)).cardinality()).isOne();
+
+    assertThat(shard.read(1)).isNull();
+    assertThat(shard.read(2)).isEqualTo(2.0);
+  }
+
+  @Test
   void nodeWithoutALeaseNeitherRemovesNorMergesRows() {
     shard.changeSource(
         source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
