@@ -11,7 +11,7 @@ MUTATIONS = [
     ),
     Mutation(
         "purge-after-old-entry",
-        [("replication/ShardLog", "context.purger.recordWrite(state.getErasedEpoch());", "")],
+        [("EntryStore", "context.purger.recordWrite(erasedEpoch);", "")],
         "store",
         "PurgerTest",
     ),

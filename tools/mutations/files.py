@@ -33,7 +33,7 @@ MUTATIONS = [
     ),
     Mutation(
         "file-damaged-copy",
-        [("TableCopy", "file == null || file.isDamaged()", "file == null")],
+        [("TableCopy", "part.file().isDamaged() || ", "")],
         "simulator",
         "RowFileFaultTest",
     ),

@@ -3,17 +3,20 @@ package dev.genlock.simulator.machine;
 import dev.genlock.store.file.RowFileIo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's row files on a {@link SimulatedDisk}. A crash loses the temporary files, may commit
- * some files of an unfinished commit, and may undo the deletions since the last one.
+ * some files of an unfinished commit, and may undo the deletions since the last one. Of the blocks
+ * that were added to a committed file after its last sync, it keeps any number.
  */
 final class SimulatedRowFiles implements RowFileIo {
   private static final ScrubPace SCRUB_PACE = new ScrubPace(1_000_000, 1_500_000_000);
@@ -38,6 +41,7 @@ final class SimulatedRowFiles implements RowFileIo {
 
   private final Map<Long, List<byte @Nullable []>> temporaryFiles = new HashMap<>();
   private final List<Long> unsyncedDeletions = new ArrayList<>();
+  private final Map<Long, Integer> syncedBlockCountsByFileId = new TreeMap<>();
   private final List<Long> committingIds = new ArrayList<>();
   private final ArrayDeque<Runnable> operations = new ArrayDeque<>();
   private long idleNanos;
@@ -66,9 +70,14 @@ final class SimulatedRowFiles implements RowFileIo {
   }
 
   @Override
-  public void appendBlock(Block block, byte[] rows) {
+  public void appendBlock(Block block, byte[] bytes, int offset) {
+    byte[] rows = Arrays.copyOfRange(bytes, offset, offset + block.length());
     if (device.beginWrite(WriteFault.Kind.CHECKPOINT_CHUNK)) {
-      temporaryFiles.computeIfAbsent(block.fileId(), _ -> new ArrayList<>()).add(rows);
+      if (block.index() == 0 || temporaryFiles.containsKey(block.fileId())) {
+        temporaryFiles.computeIfAbsent(block.fileId(), _ -> new ArrayList<>()).add(rows);
+      } else {
+        setBlockCount(block.fileId(), block.index()).add(rows);
+      }
       queuedBytes += rows.length;
       submitOperation(0, () -> queuedBytes -= rows.length);
     }
@@ -101,6 +110,8 @@ final class SimulatedRowFiles implements RowFileIo {
       return;
     }
     committingIds.addAll(fileIds);
+    fileIds.forEach(
+        id -> syncedBlockCountsByFileId.put(id, temporaryFiles.getOrDefault(id, List.of()).size()));
     submitOperation(
         device.drawDelayNanos(),
         () -> {
@@ -108,6 +119,22 @@ final class SimulatedRowFiles implements RowFileIo {
           committingIds.removeAll(fileIds);
           unsyncedDeletions.forEach(committedFiles::remove);
           unsyncedDeletions.clear();
+          loop.execute(onDurable);
+        });
+  }
+
+  @Override
+  public void syncFile(long fileId, Runnable onDurable) {
+    if (!device.beginWrite(WriteFault.Kind.CHECKPOINT_END)) {
+      return;
+    }
+    int blockCount =
+        temporaryFiles.getOrDefault(fileId, committedFiles.getOrDefault(fileId, List.of())).size();
+    submitOperation(
+        device.drawDelayNanos(),
+        () -> {
+          scheduler.incrementCounter("disk.file_synced");
+          syncedBlockCountsByFileId.put(fileId, blockCount);
           loop.execute(onDurable);
         });
   }
@@ -126,9 +153,15 @@ final class SimulatedRowFiles implements RowFileIo {
   }
 
   @Override
-  public void deleteOtherFiles(Collection<Long> keptFileIds) {
-    if (committedFiles.keySet().retainAll(keptFileIds)) {
+  public void deleteOtherBlocks(Collection<Block> lastBlocks) {
+    if (committedFiles.keySet().retainAll(lastBlocks.stream().map(Block::fileId).toList())) {
       scheduler.incrementCounter("disk.unreferenced_file_deleted");
+    }
+    for (Block last : lastBlocks) {
+      if (committedFiles.getOrDefault(last.fileId(), List.of()).size() > last.index() + 1) {
+        scheduler.incrementCounter("disk.unreferenced_block_deleted");
+        setBlockCount(last.fileId(), last.index() + 1);
+      }
     }
   }
 
@@ -156,6 +189,17 @@ final class SimulatedRowFiles implements RowFileIo {
     return rows == null ? null : rows.clone();
   }
 
+  /** Cuts off a committed file or pads it with damage, in a new list: disk copies share the old. */
+  private List<byte @Nullable []> setBlockCount(long fileId, int blockCount) {
+    List<byte @Nullable []> oldBlocks = committedFiles.getOrDefault(fileId, List.of());
+    List<byte @Nullable []> blocks = new ArrayList<>();
+    for (int index = 0; index < blockCount; index++) {
+      blocks.add(index < oldBlocks.size() ? oldBlocks.get(index) : null);
+    }
+    committedFiles.put(fileId, blocks);
+    return blocks;
+  }
+
   private void commitFile(long fileId) {
     List<byte @Nullable []> file = temporaryFiles.remove(fileId);
     if (file != null) {
@@ -181,6 +225,13 @@ final class SimulatedRowFiles implements RowFileIo {
   private void crash() {
     committingIds.stream().filter(_ -> random.nextBoolean()).forEach(this::commitFile);
     unsyncedDeletions.stream().filter(_ -> random.nextBoolean()).forEach(committedFiles::remove);
+    syncedBlockCountsByFileId.forEach(
+        (fileId, syncedCount) -> {
+          int blockCount = committedFiles.getOrDefault(fileId, List.of()).size();
+          if (blockCount > syncedCount) {
+            setBlockCount(fileId, random.nextInt(syncedCount, blockCount + 1));
+          }
+        });
     unsyncedDeletions.clear();
     temporaryFiles.clear();
     operations.clear();

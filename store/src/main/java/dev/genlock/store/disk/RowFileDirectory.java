@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,28 +96,35 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   }
 
   @Override
-  public void appendBlock(Block block, byte[] rows) {
-    queuedBytes.addAndGet(rows.length);
+  public void appendBlock(Block block, byte[] bytes, int offset) {
+    queuedBytes.addAndGet(block.length());
     submitTask(
         () -> {
-          long unsyncedBytes =
-              unsyncedBytesByFileId.merge(block.fileId(), (long) rows.length, Long::sum);
+          if (block.index() == 0) {
+            unsyncedBytesByFileId.put(block.fileId(), 0L);
+          }
+          // A committed file is synced by its writer. If it is missing, the scrub reports that.
+          Long unsyncedBytes =
+              unsyncedBytesByFileId.computeIfPresent(
+                  block.fileId(), (_, byteCount) -> byteCount + block.length());
           try (FileChannel channel =
               FileChannel.open(
-                  resolveFile(block.fileId()),
-                  block.index() == 0 ? Set.of(CREATE_NEW, WRITE) : Set.of(WRITE))) {
-            ByteBuffer[] buffers = {computeChecksum(block, rows), ByteBuffer.wrap(rows)};
+                  resolveFile(block.fileId()), block.index() == 0 ? CREATE_NEW : CREATE, WRITE)) {
+            ByteBuffer[] buffers = {
+              computeChecksum(block, bytes, offset), ByteBuffer.wrap(bytes, offset, block.length())
+            };
             channel.position(getPosition(block));
             while (buffers[0].hasRemaining() || buffers[1].hasRemaining()) {
               channel.write(buffers);
             }
             // A backlog lengthens the interval, so that the writes catch up on a slow disk.
-            if (unsyncedBytes >= Math.max(SYNC_INTERVAL_BYTES, queuedBytes.get())) {
+            if (unsyncedBytes != null
+                && unsyncedBytes >= Math.max(SYNC_INTERVAL_BYTES, queuedBytes.get())) {
               channel.force(false);
               unsyncedBytesByFileId.put(block.fileId(), 0L);
             }
           }
-          queuedBytes.addAndGet(-rows.length);
+          queuedBytes.addAndGet(-block.length());
         });
   }
 
@@ -171,6 +179,17 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   }
 
   @Override
+  public void syncFile(long fileId, Runnable onDurable) {
+    submitTask(
+        () -> {
+          try (FileChannel channel = FileChannel.open(resolveFile(fileId), CREATE, WRITE)) {
+            channel.force(false);
+          }
+          runCallback(onDurable);
+        });
+  }
+
+  @Override
   public void deleteFile(long fileId) {
     submitTask(
         () -> {
@@ -180,12 +199,28 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   }
 
   @Override
-  public void deleteOtherFiles(Collection<Long> keptFileIds) {
-    Set<String> keptNames =
-        keptFileIds.stream().map(RowFileDirectory::formatName).collect(Collectors.toSet());
-    listRowFiles(committedPath).stream()
-        .filter(file -> !keptNames.contains(file.getFileName().toString()))
-        .forEach(DurableFiles::deleteFile);
+  public void deleteOtherBlocks(Collection<Block> lastBlocks) {
+    Map<String, Block> lastBlocksByName =
+        lastBlocks.stream()
+            .collect(Collectors.toMap(block -> formatName(block.fileId()), block -> block));
+    for (Path file : listRowFiles(committedPath)) {
+      Block last = lastBlocksByName.get(file.getFileName().toString());
+      if (last == null) {
+        DurableFiles.deleteFile(file);
+      } else {
+        truncateFile(file, getPosition(last) + Integer.BYTES + last.length());
+      }
+    }
+  }
+
+  private static void truncateFile(Path file, long size) {
+    if (file.toFile().length() > size) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        channel.truncate(size).force(false);
+      } catch (IOException e) {
+        throw DiskException.forIoError(file, e);
+      }
+    }
   }
 
   @Override
@@ -220,7 +255,7 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
     } catch (IOException e) {
       throw DiskException.forReadError(file, e);
     }
-    if (!buffers[0].flip().equals(computeChecksum(block, rows))) {
+    if (!buffers[0].flip().equals(computeChecksum(block, rows, 0))) {
       throw DiskException.forCorruption(
           file, "the checksum of block " + block.index() + " does not match");
     }
@@ -271,9 +306,10 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   }
 
   /** The address is part of the checksum, so that a misplaced block or file is not accepted. */
-  private static ByteBuffer computeChecksum(Block block, byte[] rows) {
+  private static ByteBuffer computeChecksum(Block block, byte[] bytes, int offset) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, block.length());
     return ByteBuffer.allocate(Integer.BYTES)
-        .putInt(
-            0, DiskRecord.computeChecksum(rows) ^ Long.hashCode(block.fileId() + block.index()));
+        .putInt(0, (int) checksum.getValue() ^ Long.hashCode(block.fileId() + block.index()));
   }
 }

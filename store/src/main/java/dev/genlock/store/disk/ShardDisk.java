@@ -81,8 +81,8 @@ public interface ShardDisk {
     /**
      * Makes the checkpoint durable, after every append of the shard submitted before this call.
      *
-     * @param tableFileBytes the size of the other files that a start reads for it. The log may grow
-     *     by as much.
+     * @param tableFileBytes the size of the other files that it has written for changed tables. The
+     *     log may grow by as much.
      */
     void finish(long tableFileBytes, Runnable onDurable);
 

@@ -1,6 +1,7 @@
 package dev.genlock.store.file;
 
 import dev.genlock.protocol.transport.EventLoop;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,8 @@ public final class MemoryRowFileIo implements RowFileIo {
   }
 
   @Override
-  public void appendBlock(Block block, byte[] rows) {
-    blocks.put(block, rows);
+  public void appendBlock(Block block, byte[] bytes, int offset) {
+    blocks.put(block, Arrays.copyOfRange(bytes, offset, offset + block.length()));
   }
 
   @Override
@@ -39,14 +40,17 @@ public final class MemoryRowFileIo implements RowFileIo {
   }
 
   @Override
+  public void syncFile(long fileId, Runnable onDurable) {
+    loop.execute(onDurable);
+  }
+
+  @Override
   public void deleteFile(long fileId) {
     blocks.keySet().removeIf(block -> block.fileId() == fileId);
   }
 
   @Override
-  public void deleteOtherFiles(Collection<Long> keptFileIds) {
-    blocks.keySet().removeIf(block -> !keptFileIds.contains(block.fileId()));
-  }
+  public void deleteOtherBlocks(Collection<Block> lastBlocks) {}
 
   @Override
   public long getQueuedBytes() {

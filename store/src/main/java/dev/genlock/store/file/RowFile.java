@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sequence of row blocks on disk. Its creator appends the blocks before anyone else gets it. The
- * file has no index: its holders keep the block lengths, and a checkpoint saves them.
+ * A sequence of row blocks on disk, to which only its creator appends. A block never changes. The
+ * file has no index: its holders keep the block lengths, and checkpoints and log records save them.
  *
  * <p>Each holder has a reference, and the file is deleted with the last one. Only the loop of its
  * {@link RowFileSet} calls it.
@@ -25,6 +25,18 @@ public final class RowFile {
   private long rowCount;
   private int referenceCount = 1;
   private boolean isDamaged;
+  private boolean hasUnusedRows;
+
+  /** The first {@code blockCount} blocks of {@code file}, which have {@code rowCount} rows. */
+  public record Prefix(RowFile file, int blockCount, long rowCount) {
+    /** Returns the bytes from which {@link RowFileSet#openFile} restores these blocks. */
+    public byte[] encodeDescriptor() {
+      ByteBuffer output = ByteBuffer.allocate(2 * Long.BYTES + blockCount * Integer.BYTES);
+      output.putLong(file.id).putLong(rowCount);
+      file.blocks.subList(0, blockCount).forEach(block -> output.putInt(block.length()));
+      return output.array();
+    }
+  }
 
   RowFile(RowFileSet set, long id) {
     this.set = set;
@@ -33,11 +45,56 @@ public final class RowFile {
 
   /** Adds a row block, which may be empty and which nobody modifies afterwards. */
   public void appendBlock(byte[] rows, int blockRowCount) {
-    if (isCommitted || isDeleted()) {
-      throw new IllegalStateException("row file " + id + " is committed or deleted");
+    appendBlock(rows, 0, rows.length, blockRowCount);
+  }
+
+  /** As {@link #appendBlock(byte[], int)}, for a range of {@code bytes}. Returns its address. */
+  public Block appendBlock(byte[] bytes, int offset, int blockLength, int blockRowCount) {
+    if (isDeleted()) {
+      throw new IllegalStateException("row file " + id + " is deleted");
     }
     rowCount += blockRowCount;
-    set.io.appendBlock(addBlock(rows.length), rows);
+    set.io.appendBlock(addBlock(blockLength), bytes, offset);
+    return blocks.getLast();
+  }
+
+  /** Commits the file, and reports once its present blocks survive a power loss. */
+  public void sync(Runnable onDurable) {
+    if (isCommitted) {
+      set.io.syncFile(id, onDurable);
+    } else {
+      set.commitFiles(List.of(this), onDurable);
+    }
+  }
+
+  /**
+   * Adds a block to which a recovered log record refers, and returns false if the file has it
+   * already. A checkpoint may have replaced the records of the earlier blocks, which then stay
+   * unknown.
+   */
+  public boolean recoverBlock(Block block, int blockRowCount) {
+    if (block.offset() < length) {
+      return false;
+    }
+    hasUnusedRows |= block.offset() > length;
+    blocks.add(block);
+    length = block.offset() + block.length();
+    rowCount += blockRowCount;
+    return true;
+  }
+
+  /** Returns all present blocks. */
+  public Prefix getPrefix() {
+    return new Prefix(this, blocks.size(), rowCount);
+  }
+
+  /** Records that no table will take some of the rows, so that no erasure would remove them. */
+  public void markUnusedRows() {
+    hasUnusedRows = true;
+  }
+
+  public boolean hasUnusedRows() {
+    return hasUnusedRows;
   }
 
   public int getBlockCount() {
@@ -91,14 +148,6 @@ public final class RowFile {
     if (--referenceCount == 0) {
       set.deleteFile(this);
     }
-  }
-
-  /** Returns the bytes from which {@link RowFileSet#openFile} restores this file. */
-  public byte[] encodeDescriptor() {
-    ByteBuffer output = ByteBuffer.allocate(2 * Long.BYTES + blocks.size() * Integer.BYTES);
-    output.putLong(id).putLong(rowCount);
-    blocks.forEach(block -> output.putInt(block.length()));
-    return output.array();
   }
 
   static RowFile decodeDescriptor(RowFileSet set, ByteBuffer descriptor) {

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's access to the row files of a node. A file is temporary until it is committed, and
- * never changes afterwards. Temporary files do not outlive the process.
+ * One loop's access to the row files of a node. A file is temporary until it is committed.
+ * Temporary files do not outlive the process.
  *
  * <p>Operations take effect in submission order, and block only where stated. Callbacks run on the
  * calling loop, never inline. After an I/O error no further callback runs, and the owner of the
@@ -29,8 +29,11 @@ public interface RowFileIo {
     static final ScrubPace DEFAULT = new ScrubPace(50_000_000, TimeUnit.HOURS.toNanos(6));
   }
 
-  /** Adds a block to a temporary file, which block 0 creates. Nobody modifies {@code rows}. */
-  void appendBlock(Block block, byte[] rows);
+  /**
+   * Adds the block at {@code offset} of {@code bytes}, which nobody modifies. Block 0 creates a
+   * temporary file.
+   */
+  void appendBlock(Block block, byte[] bytes, int offset);
 
   /** Passes a new array with the block's rows to {@code onRead}, or null if it is damaged. */
   void readBlock(Block block, Consumer<byte @Nullable []> onRead);
@@ -43,10 +46,16 @@ public interface RowFileIo {
   /** Reports once these temporary files, and all earlier deletions, survive a power loss. */
   void commitFiles(List<Long> fileIds, Runnable onDurable);
 
+  /** Reports once the blocks that were added after the file's commit survive a power loss. */
+  void syncFile(long fileId, Runnable onDurable);
+
   void deleteFile(long fileId);
 
-  /** Deletes all other committed files of the node, after every loop has recovered. Blocks. */
-  void deleteOtherFiles(Collection<Long> keptFileIds);
+  /**
+   * Cuts off each committed file of the node after its block in {@code lastBlocks}, and deletes the
+   * other files, after every loop has recovered. Blocks.
+   */
+  void deleteOtherBlocks(Collection<Block> lastBlocks);
 
   /** Returns the size of the blocks that wait to be written. */
   long getQueuedBytes();

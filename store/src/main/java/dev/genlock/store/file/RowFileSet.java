@@ -40,7 +40,11 @@ public final class RowFileSet {
    * Returns an empty file with one reference. Its id is random, so no other loop or disk has it.
    */
   public RowFile createFile() {
-    return addFile(new RowFile(this, loop.getRandom().nextLong()));
+    long id;
+    do {
+      id = loop.getRandom().nextLong();
+    } while (filesById.containsKey(id));
+    return addFile(new RowFile(this, id));
   }
 
   /**
@@ -50,8 +54,30 @@ public final class RowFileSet {
     return addFile(RowFile.decodeDescriptor(this, descriptor));
   }
 
-  public Collection<Long> getFileIds() {
-    return filesById.keySet();
+  /** Returns the committed file to which a recovered log record refers, with a new reference. */
+  public RowFile openFile(long fileId) {
+    RowFile file = filesById.get(fileId);
+    if (file != null) {
+      return file.retain();
+    }
+    file = addFile(new RowFile(this, fileId));
+    file.isCommitted = true;
+    return file;
+  }
+
+  /** Returns the last block of each file. */
+  public List<Block> listLastBlocks() {
+    return filesById.values().stream()
+        .filter(file -> !file.blocks.isEmpty())
+        .map(file -> file.blocks.getLast())
+        .toList();
+  }
+
+  /** See {@link RowFileIo#readBlocks}. */
+  public void readBlocks(List<Block> blocks, Consumer<byte[]> consumer) {
+    if (!blocks.isEmpty()) {
+      io.readBlocks(blocks, consumer);
+    }
   }
 
   /** Returns whether the write queue has room. */
@@ -83,7 +109,12 @@ public final class RowFileSet {
     scrubBlock(new ArrayDeque<>(filesById.values()), 0);
   }
 
-  void readBlock(Block block, Consumer<byte @Nullable []> onRead) {
+  /** Passes a new array with the block's rows to {@code onRead}, or null if damaged or deleted. */
+  public void readBlock(Block block, Consumer<byte @Nullable []> onRead) {
+    if (!filesById.containsKey(block.fileId())) {
+      loop.execute(() -> onRead.accept(null));
+      return;
+    }
     io.readBlock(
         block,
         rows -> {

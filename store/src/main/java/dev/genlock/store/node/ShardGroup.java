@@ -27,7 +27,6 @@ import dev.genlock.store.serving.ShardService;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableFactory;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,10 +108,10 @@ final class ShardGroup {
     service = new ShardService(handoff, session, replicas, materializer, limits);
   }
 
-  /** Loads the group's shards from the disk, which blocks, and returns their file ids. */
-  Set<Long> recover() {
+  /** Loads the group's shards from the disk, which blocks, and returns their files' last blocks. */
+  List<RowFileIo.Block> recover() {
     replicas.recover();
-    return Set.copyOf(archives.getFiles().getFileIds());
+    return archives.getFiles().listLastBlocks();
   }
 
   void endRecovery() {

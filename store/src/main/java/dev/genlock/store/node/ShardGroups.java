@@ -5,6 +5,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.LoopReport;
 import dev.genlock.store.congestion.SlownessReporter;
+import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.lease.SessionMirror;
 import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.scheduling.Handoff;
@@ -12,9 +13,7 @@ import dev.genlock.store.serving.ReadableShards;
 import dev.genlock.store.serving.ShardService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -77,12 +76,14 @@ final class ShardGroups {
 
   /** Loads the disk on all loops at once, and then deletes the files that no group refers to. */
   void recover(Runnable onRecovered) {
-    this.<Set<Long>>queryAll(
+    this.<List<RowFileIo.Block>>queryAll(
         (group, answer) -> answer.accept(group.recover()),
-        fileIdsByGroup -> {
-          Set<Long> fileIds = new HashSet<>();
-          fileIdsByGroup.forEach(fileIds::addAll);
-          members.getFirst().group.rowFiles.deleteOtherFiles(fileIds);
+        lastBlocksByGroup -> {
+          members
+              .getFirst()
+              .group
+              .rowFiles
+              .deleteOtherBlocks(lastBlocksByGroup.stream().flatMap(List::stream).toList());
           runOnAll(ShardGroup::endRecovery);
           onRecovered.run();
         });

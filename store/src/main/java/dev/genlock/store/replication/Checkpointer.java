@@ -82,7 +82,7 @@ final class Checkpointer {
       }
       ShardLog log = replica.getLog();
       boolean isUrgent = urgentShardIds.remove(shardId);
-      if (!log.hasCommitsSinceCheckpoint() && !log.checkpoints.hasReplaceableDamage()) {
+      if (!log.hasCommitsSinceCheckpoint() && !log.hasReplaceableDamage()) {
         log.moveUncommittedEntries();
       } else {
         log.markCheckpoint();
@@ -114,7 +114,7 @@ final class Checkpointer {
       ShardLog log = replica.getLog();
       if (log.hasDisk()) {
         totalByteCount += replica.getState().getTotalByteCount();
-        if (log.checkpoints.hasCostlyReplay() || log.checkpoints.hasReplaceableDamage()) {
+        if (log.checkpoints.hasCostlyReplay() || log.hasReplaceableDamage()) {
           urgentShardIds.add(replica.getState().getShardId());
         } else if (log.checkpoints.hasShrunk()) {
           shrunkShardIds.add(replica.getState().getShardId());

@@ -353,22 +353,20 @@ final class PeerStream {
       return;
     }
     readingDisk = true;
-    context.disk.readEntries(
-        state.getShardId(),
+    log.readEntries(
         index + 1,
         lastIndex,
         context.links.getCopyBudget().limitMessageBytes(context.limits.catchUpBytes()),
-        encodedEntries -> handleReadEntries(index, lastIndex, encodedEntries));
+        entries -> handleReadEntries(index, lastIndex, entries));
   }
 
   /** Sends the entries that the disk had after {@code index}. */
-  private void handleReadEntries(long index, long lastIndex, List<byte[]> encodedEntries) {
+  private void handleReadEntries(long index, long lastIndex, List<LogEntry> entries) {
     boolean mayDelayCommits = hasReachedTail;
     hasReachedTail = false;
     if (closed) {
       return;
     }
-    List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
     if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
       readingDisk = false;
       startSnapshot(index);
@@ -383,7 +381,7 @@ final class PeerStream {
             log.getCommitIndex(),
             true,
             entries);
-    int byteCount = encodedEntries.stream().mapToInt(entry -> entry.length).sum();
+    int byteCount = entries.stream().mapToInt(entry -> entry.getBytes().length).sum();
     Runnable onSent = () -> recordSentEntries(append, lastIndex, byteCount);
     IntSupplier sender =
         () -> {

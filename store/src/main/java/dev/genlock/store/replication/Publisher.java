@@ -297,13 +297,11 @@ final class Publisher {
 
     private void sendFromDisk() {
       VisibilityBounds bounds = new VisibilityBounds(null, baseVisibleNanos);
-      context.disk.readEntries(
-          poll.shardId(),
+      log.readEntries(
           poll.heldIndex() + 1,
           baseIndex,
           context.links.getCopyBudget().limitMessageBytes(context.limits.catchUpBytes()),
-          encodedEntries -> {
-            List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
+          entries -> {
             if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
               send(new SnapshotNeeded(poll.shardId(), 0, poll.heldIndex()));
             } else if (logVersion == log.getDiskVersion()) {

@@ -7,7 +7,6 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.ColumnState;
-import dev.genlock.store.state.LogEntry;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +70,7 @@ public final class ReplicaSet {
 
           @Override
           public void onEntry(int shardId, long index, byte[] entry) {
-            getOrCreate(shardId, ReplicaKind.VOTER).getLog().recover(new LogEntry(entry));
+            getOrCreate(shardId, ReplicaKind.VOTER).getLog().recover(entry);
             context.memory.reclaim();
           }
         });

@@ -20,6 +20,7 @@ final class ShardCheckpoints {
   private static final long MIN_GAIN_BYTES = 1 << 20;
 
   private final ShardState state;
+  private final EntryStore entries;
   private final ReplicaContext context;
   private CheckpointContent durableContent = new CheckpointContent();
   private @Nullable Pending pending;
@@ -35,9 +36,11 @@ final class ShardCheckpoints {
   /** True if the checkpoint holds large tables and archives itself, as before release 0.4.0. */
   private boolean hasOldFormat;
 
-  private record Pending(ShardDisk.CheckpointWriter writer, CheckpointContent content) {}
+  private record Pending(
+      long index, ShardDisk.CheckpointWriter writer, CheckpointContent content) {}
 
-  ShardCheckpoints(ShardState state, ReplicaContext context) {
+  ShardCheckpoints(ShardState state, EntryStore entries, ReplicaContext context) {
+    this.entries = entries;
     this.state = state;
     this.context = context;
   }
@@ -98,6 +101,7 @@ final class ShardCheckpoints {
     hasOldFormat = false;
     pending =
         new Pending(
+            header.index(),
             context.disk.beginCheckpoint(state.getShardId(), header.index(), header.encode()),
             new CheckpointContent());
     return pending.content;
@@ -123,6 +127,7 @@ final class ShardCheckpoints {
     Runnable replaceContent =
         () -> {
           durableContent.releaseFiles();
+          entries.handleCheckpoint(current.index);
           durableContent = current.content;
           pending = null;
           onDurable.run();
@@ -132,9 +137,13 @@ final class ShardCheckpoints {
             current.writer.finish(
                 current.content.getTableFileBytes(), guardCallback(current, replaceContent));
     if (current.content.getFiles().isEmpty()) {
-      finish.run();
+      entries.runAfterAppends(finish);
     } else {
-      state.getFiles().commitFiles(current.content.getFiles(), guardCallback(current, finish));
+      state
+          .getFiles()
+          .commitFiles(
+              current.content.getFiles(),
+              guardCallback(current, () -> entries.runAfterAppends(finish)));
     }
   }
 
@@ -144,8 +153,13 @@ final class ShardCheckpoints {
         pending == null ? List.of(durableContent) : List.of(durableContent, pending.content);
     durableContent = new CheckpointContent();
     pending = null;
+    Runnable releaseEntryFiles = entries.deleteEntries();
     context.disk.deleteShard(
-        state.getShardId(), () -> contents.forEach(CheckpointContent::releaseFiles));
+        state.getShardId(),
+        () -> {
+          contents.forEach(CheckpointContent::releaseFiles);
+          releaseEntryFiles.run();
+        });
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 final class ShardLog {
   final ShardCheckpoints checkpoints;
 
+  private final EntryStore entries;
   private final ShardState state;
   private final ReplicaContext context;
   private final Runnable onStored;
@@ -41,7 +42,8 @@ final class ShardLog {
     this.context = context;
     this.kind = kind;
     this.onStored = onStored;
-    checkpoints = new ShardCheckpoints(state, context);
+    entries = new EntryStore(state, context);
+    checkpoints = new ShardCheckpoints(state, entries, context);
   }
 
   /** {@code listener} receives each committed entry before it is applied. */
@@ -147,12 +149,8 @@ final class ShardLog {
       long truncationsBefore = truncationCount;
       long startNanos = context.loop.getNanoTime();
       lastAppendNanos = startNanos;
-      context.purger.recordWrite(state.getErasedEpoch());
-      context.appendedBytes += entry.getBytes().length;
-      context.disk.append(
-          state.getShardId(),
-          index,
-          entry.getBytes(),
+      entries.append(
+          entry,
           () -> {
             context.minSyncNanos =
                 Math.min(context.minSyncNanos, context.loop.getNanoTime() - startNanos);
@@ -176,7 +174,7 @@ final class ShardLog {
       LogEntry entry = uncommitted.removeFirst();
       checkpoints.recordEntry(entry.getBytes().length);
       commitListener.accept(entry);
-      state.apply(entry);
+      state.apply(entry, entries.getBlocks(entry.getIndex()));
       commitIndex++;
       commitTerm = entry.getTerm();
     }
@@ -189,11 +187,22 @@ final class ShardLog {
   /** Requires that the disk's checkpoint holds every committed entry. */
   void moveUncommittedEntries() {
     if (!uncommitted.isEmpty() && storedIndex == getLastIndex()) {
-      context.disk.moveEntries(
-          state.getShardId(),
-          commitIndex + 1,
-          uncommitted.stream().map(LogEntry::getBytes).toList());
+      entries.moveEntries(uncommitted);
     }
+  }
+
+  /**
+   * Reads consecutive stored entries from {@code firstIndex} up to at most {@code lastIndex}: at
+   * least one, and more while they fit in about {@code maxBytes}. The list is empty if the disk no
+   * longer has them.
+   */
+  void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    entries.readEntries(firstIndex, lastIndex, maxBytes, onRead);
+  }
+
+  /** Returns whether a start would meet a damaged file that a new checkpoint would not need. */
+  boolean hasReplaceableDamage() {
+    return checkpoints.hasReplaceableDamage() || entries.hasDamagedFile(commitIndex);
   }
 
   void markCheckpoint() {
@@ -208,7 +217,8 @@ final class ShardLog {
   }
 
   /** Adds an entry read from this node's disk at start. */
-  void recover(LogEntry entry) {
+  void recover(byte[] record) {
+    LogEntry entry = entries.recoverEntry(record);
     if (entry.getIndex() != getLastIndex() + 1) {
       throw new IllegalStateException(
           "shard %d: the disk returned entry %d after entry %d"
@@ -225,13 +235,13 @@ final class ShardLog {
    */
   void shrinkOversizedEntries() {
     if (uncommitted.stream().anyMatch(LogEntry::isOversized)) {
-      List<LogEntry> entries =
+      List<LogEntry> shrunkEntries =
           uncommitted.stream()
               .map(entry -> entry.isOversized() ? entry.removeViewRows() : entry)
               .toList();
       uncommitted.clear();
       storedIndex = commitIndex;
-      entries.forEach(this::append);
+      shrunkEntries.forEach(this::append);
     }
   }
 

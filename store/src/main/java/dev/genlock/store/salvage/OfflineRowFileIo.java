@@ -42,8 +42,8 @@ final class OfflineRowFileIo implements RowFileIo, AutoCloseable {
   }
 
   @Override
-  public void appendBlock(Block block, byte[] rows) {
-    directory.appendBlock(block, rows);
+  public void appendBlock(Block block, byte[] bytes, int offset) {
+    directory.appendBlock(block, bytes, offset);
     awaitWrites();
   }
 
@@ -69,7 +69,12 @@ final class OfflineRowFileIo implements RowFileIo, AutoCloseable {
   }
 
   @Override
-  public void deleteOtherFiles(Collection<Long> keptFileIds) {
+  public void syncFile(long fileId, Runnable onDurable) {
+    throw new UnsupportedOperationException("a stopped node gets no new blocks");
+  }
+
+  @Override
+  public void deleteOtherBlocks(Collection<Block> lastBlocks) {
     throw new UnsupportedOperationException("a stopped node keeps its files");
   }
 

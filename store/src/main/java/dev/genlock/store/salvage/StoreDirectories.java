@@ -11,8 +11,8 @@ import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.disk.OfflineDisk;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.EntryRecord;
 import dev.genlock.store.state.FileChunks;
-import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
 import java.nio.file.Path;
@@ -94,7 +94,7 @@ public final class StoreDirectories implements AutoCloseable {
 
           @Override
           public void onEntry(int shardId, long index, byte[] entry) {
-            ends.put(shardId, new LogEnd(disk, new LogEntry(entry).getTerm(), index));
+            ends.put(shardId, new LogEnd(disk, new EntryRecord(entry).getEntry().getTerm(), index));
           }
         });
     ends.forEach(
@@ -196,7 +196,12 @@ public final class StoreDirectories implements AutoCloseable {
 
             @Override
             public void onEntry(int shardId, long index, byte[] entry) {
-              changeState(shardId, state -> state.apply(new LogEntry(entry)));
+              changeState(
+                  shardId,
+                  state -> {
+                    EntryRecord record = new EntryRecord(entry);
+                    state.apply(record.getEntry(), record.recoverBlocks(state.getFiles()));
+                  });
             }
 
             private void changeState(int shardId, Consumer<ShardState> change) {

@@ -31,7 +31,7 @@ public final class CheckpointContent {
     return files;
   }
 
-  /** Returns the size of the files that a start has to read. */
+  /** Returns the size of the files that the checkpoint has written for changed tables. */
   public long getTableFileBytes() {
     return tableFileBytes;
   }
@@ -55,10 +55,15 @@ public final class CheckpointContent {
     return retainedFiles.getLast();
   }
 
-  /** Refers to a complete {@code file} as rows of the table or archive {@code tableId}. */
-  void addFile(int tableId, RowFile file) {
-    addRecoveredFile(file.retain());
-    fileChunks.add(FileChunks.encodeChunk(tableId, file));
-    tableFileBytes += TableIds.isArchive(tableId) ? 0 : file.getByteCount();
+  /** Refers to {@code blocks} as rows of the table or archive {@code tableId}. */
+  void addFile(int tableId, RowFile.Prefix blocks) {
+    addRecoveredFile(blocks.file().retain());
+    fileChunks.add(FileChunks.encodeChunk(tableId, blocks));
+  }
+
+  /** As {@link #addFile}, for a file that the checkpoint has written because its table changed. */
+  void addScannedFile(int tableId, RowFile file) {
+    addFile(tableId, file.getPrefix());
+    tableFileBytes += file.getByteCount();
   }
 }

@@ -83,7 +83,7 @@ public final class CheckpointScan {
     if (files == null) {
       return WAITING;
     }
-    files.forEach(file -> content.addFile(tableId, file));
+    files.forEach(file -> content.addFile(tableId, file.getPrefix()));
     versions.removeFirst();
     return content.rows.size() - previousSize;
   }
@@ -91,15 +91,15 @@ public final class CheckpointScan {
   private int saveTable(Version version, int currentId, int maxBytes) {
     TableCopy copy = state.getCopy(currentId);
     if (!version.hasBegun) {
-      RowFile file = copy.findFile();
-      if (file != null) {
-        content.addFile(version.tableId, file);
+      Table rows = state.findRows(currentId);
+      List<RowFile.Prefix> parts = copy.findParts(rows);
+      if (parts != null) {
+        parts.forEach(part -> content.addFile(version.tableId, part));
         versions.removeFirst();
         return 0;
       }
       version.hasBegun = true;
       version.changeCount = copy.getChangeCount();
-      Table rows = state.findRows(currentId);
       if (rows != null && rows.getByteCount() >= state.getFiles().getBlockBytes()) {
         version.file = content.createFile(state);
       }
@@ -118,7 +118,7 @@ public final class CheckpointScan {
     if (version.scan.isFinished()) {
       versions.removeFirst();
       if (file != null) {
-        content.addFile(version.tableId, file);
+        content.addScannedFile(version.tableId, file);
         if (copy.getChangeCount() == version.changeCount) {
           copy.setFile(file);
         }

@@ -40,7 +40,7 @@ public final class FileChunks {
               LittleEndian.putInt(
                   rows, row.getKeyOffset() - RowBlockWriter.ENTRY_HEADER_SIZE, tableId);
             }
-            state.loadChunk(rows);
+            state.loadFileRows(rows);
             state.reclaimMemory();
           });
     }
@@ -48,8 +48,8 @@ public final class FileChunks {
     return file;
   }
 
-  static byte[] encodeChunk(int tableId, RowFile file) {
-    byte[] descriptor = file.encodeDescriptor();
+  static byte[] encodeChunk(int tableId, RowFile.Prefix blocks) {
+    byte[] descriptor = blocks.encodeDescriptor();
     return ByteBuffer.allocate(2 * Integer.BYTES + descriptor.length)
         .putInt(0)
         .putInt(tableId)

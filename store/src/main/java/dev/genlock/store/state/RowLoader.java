@@ -35,8 +35,9 @@ final class RowLoader {
    * #flush} must read one array.
    *
    * @param areUnshared true if no other thread can be reading the served rows that these replace
+   * @param areInFile true if the caller adds the rows to their table's {@link TableCopy}
    */
-  int addRows(RowBlockReader rows, boolean areUnshared) {
+  int addRows(RowBlockReader rows, boolean areUnshared, boolean areInFile) {
     byte[] bytes = rows.getBuffer();
     int rowCount = 0;
     for (; rows.next(); rowCount++) {
@@ -54,11 +55,18 @@ final class RowLoader {
         continue;
       }
       boolean isStaged = TableIds.isStaged(tableId);
-      (isStaged ? table.stagedCopy : table.copy).invalidate();
+      if (!areInFile) {
+        (isStaged ? table.stagedCopy : table.copy).invalidate();
+      }
       if (rows.getRowLength() > 0) {
         (isStaged ? table.newestStagedRow : table.newestRow).recordRow(rows);
       }
-      destinations[count] = state.getRowsFor(table, isStaged, rows);
+      SourceTable destination = state.getRowsFor(table, isStaged, rows);
+      if ((isStaged || areInFile) && !(destination instanceof EventTable)) {
+        putUnreadRow(destination, rows);
+        continue;
+      }
+      destinations[count] = destination;
       hashes[count] = rows.computeEntityKeyHash();
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();
@@ -70,6 +78,24 @@ final class RowLoader {
       }
     }
     return rowCount;
+  }
+
+  /** No read uses a staged table, or one whose file is being loaded. */
+  private static void putUnreadRow(SourceTable table, RowBlockReader row) {
+    byte[] bytes = row.getBuffer();
+    long hash = row.computeEntityKeyHash();
+    if (row.getRowLength() == 0) {
+      table.remove(hash, bytes, row.getKeyOffset(), row.getKeyLength());
+    } else {
+      table.putDeferred(
+          hash,
+          bytes,
+          row.getKeyOffset(),
+          row.getKeyLength(),
+          bytes,
+          row.getRowOffset(),
+          row.getRowLength());
+    }
   }
 
   void flush(byte[] bytes) {
@@ -84,7 +110,6 @@ final class RowLoader {
     }
     for (int i = 0; i < windowRowCount; i++) {
       SourceTable rows = destinations[i];
-      long byteCount = rows.getByteCount();
       if (rowLengths[i] == 0) {
         rows.remove(hashes[i], bytes, keyOffsets[i], keyLengths[i]);
       } else if (unshared[i]) {
@@ -94,7 +119,6 @@ final class RowLoader {
         rows.put(
             hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
       }
-      state.addByteCount(rows.getByteCount() - byteCount);
     }
   }
 

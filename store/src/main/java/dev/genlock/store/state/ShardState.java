@@ -2,6 +2,7 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.archive.RowArchive;
@@ -25,7 +26,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,6 @@ public final class ShardState {
   private long timeMicros;
   private long latestRowMicros;
   private long writtenRowCount;
-  private long tableByteCount;
   private long versionChangeBytes;
 
   /**
@@ -199,12 +198,17 @@ public final class ShardState {
 
   /** Returns the total length of the keys and records of all tables. */
   public long getTableByteCount() {
-    return tableByteCount;
+    long byteCount = 0;
+    for (ShardTable source : sources.values()) {
+      byteCount += source.rows.getByteCount();
+      byteCount += source.stagedRows == null ? 0 : source.stagedRows.getByteCount();
+    }
+    return byteCount;
   }
 
   /** Returns the total length of the keys and rows of all tables and archives. */
   public long getTotalByteCount() {
-    long byteCount = tableByteCount;
+    long byteCount = getTableByteCount();
     for (RowArchive archive : archives.values()) {
       byteCount += archive.getByteCount();
     }
@@ -213,11 +217,16 @@ public final class ShardState {
 
   /** Returns the part of {@link #getTableByteCount} that a checkpoint would have to write. */
   public long getUnsavedByteCount() {
-    return tableByteCount
-        - sources.values().stream()
-            .flatMap(source -> Stream.of(source.copy.findFile(), source.stagedCopy.findFile()))
-            .mapToLong(file -> file == null ? 0 : file.getByteCount())
-            .sum();
+    long byteCount = 0;
+    for (ShardTable source : sources.values()) {
+      byteCount += getUnsavedByteCount(source.rows, source.copy);
+      byteCount += getUnsavedByteCount(source.stagedRows, source.stagedCopy);
+    }
+    return byteCount;
+  }
+
+  private static long getUnsavedByteCount(@Nullable Table rows, TableCopy copy) {
+    return rows == null || copy.findParts(rows) != null ? 0 : rows.getByteCount();
   }
 
   /** Returns a total that grows by the replay cost of each switch, and by each dropped archive. */
@@ -260,13 +269,17 @@ public final class ShardState {
   }
 
   public void apply(LogEntry entry) {
+    apply(entry, List.of());
+  }
+
+  /** Applies an entry of which a voter has written {@code blocks} to files. */
+  public void apply(LogEntry entry, List<StagedBlock> blocks) {
     boolean areRowsUnshared =
         pinCount.get() == 0
             && pendingKeys.getEntries().contains(entry)
             && memory.haveReadersLeft(pendingKeysEpoch);
-    loader.addRows(entry.readBackfillRows(), false);
-    writtenRowCount += loader.addRows(entry.readSourceRows(), areRowsUnshared);
-    loader.flush(entry.getBytes());
+    loader.addRows(entry.readBackfillRows(), false, false);
+    applySourceRows(entry, blocks, areRowsUnshared);
     timeMicros = Math.max(timeMicros, entry.getTimeMicros());
     for (int i = 0; i < entry.getCommandCount(); i++) {
       TableCommand command = entry.getCommand(i);
@@ -293,6 +306,28 @@ public final class ShardState {
     if (entryListener != null) {
       entryListener.accept(entry);
     }
+  }
+
+  private void applySourceRows(LogEntry entry, List<StagedBlock> blocks, boolean areUnshared) {
+    byte[] bytes = entry.getBytes();
+    int offset = entry.readSourceRows().getEndOffset();
+    for (StagedBlock block : blocks) {
+      if (!block.isInCheckpoint()) {
+        addSourceRows(bytes, offset, block.entryOffset(), areUnshared, false);
+        offset = block.getEndOffset();
+        addSourceRows(bytes, block.entryOffset(), offset, areUnshared, true);
+        getCopy(LittleEndian.getInt(bytes, block.entryOffset())).addBlock(block);
+      }
+    }
+    addSourceRows(bytes, offset, bytes.length, areUnshared, false);
+    loader.flush(bytes);
+  }
+
+  private void addSourceRows(
+      byte[] bytes, int offset, int endOffset, boolean areUnshared, boolean areInFile) {
+    writtenRowCount +=
+        loader.addRows(
+            new RowBlockReader(bytes, offset, endOffset - offset), areUnshared, areInFile);
   }
 
   /** Sets the listener that receives each entry after it is applied. */
@@ -324,8 +359,14 @@ public final class ShardState {
 
   /** Adds a chunk of a {@link StateScan}. */
   public void loadChunk(byte[] chunk) {
-    loader.addRows(new RowBlockReader(chunk), false);
+    loader.addRows(new RowBlockReader(chunk), false, false);
     loader.flush(chunk);
+  }
+
+  /** Adds a block of a table's file, for which {@link #attachFile} must follow. */
+  void loadFileRows(byte[] rows) {
+    loader.addRows(new RowBlockReader(rows), false, true);
+    loader.flush(rows);
   }
 
   /**
@@ -351,11 +392,6 @@ public final class ShardState {
 
   void recordRowTime(long rowMicros) {
     latestRowMicros = Math.max(latestRowMicros, rowMicros);
-  }
-
-  /** Records that the keys and records of a table grew by {@code byteCount}. */
-  void addByteCount(long byteCount) {
-    tableByteCount += byteCount;
   }
 
   /** Returns null for the id of a view, whose rows a checkpoint of format 1 holds. */
@@ -398,10 +434,11 @@ public final class ShardState {
     return TableIds.isStaged(tableId) ? source.stagedCopy : source.copy;
   }
 
-  /** Adds {@code file} to an archive, or records that it has exactly the rows of a table. */
+  /** Adds {@code file} to an archive, or records that a table has taken its rows. */
   void attachFile(int tableId, RowFile file) {
     if (!TableIds.isArchive(tableId)) {
-      getCopy(tableId).setFile(file);
+      getCopy(tableId).addFile(file);
+      getOrCreateSource(TableIds.getBaseId(tableId)).rows.completePuts();
     } else if (keepsArchives) {
       getOrCreateArchive(TableIds.getBaseId(tableId)).adoptFile(file);
     }
@@ -453,34 +490,32 @@ public final class ShardState {
     SourceTable replacedRows = source.rows;
     source.rows = getOrCreateStagedRows(source);
     source.stagedRows = null;
-    addByteCount(-replacedRows.getByteCount());
     int replacedId = source.versionId;
     source.versionId = source.stagedVersionId;
     source.views.forEach(view -> completeView(view, view.completedEpoch));
     TableCopy replacedCopy = source.copy;
     source.copy = source.stagedCopy;
     source.stagedCopy = replacedCopy;
-    RowFile file = replacedCopy.findFile();
-    if (keepsArchives && file == null) {
+    List<RowFile.Prefix> parts = replacedCopy.findParts(replacedRows);
+    if (keepsArchives && parts == null) {
       getOrCreateArchive(replacedId).adoptTable(replacedRows);
     } else {
-      if (file != null) {
-        attachFile(TableIds.toArchive(replacedId), file);
+      if (parts != null) {
+        parts.forEach(part -> attachFile(TableIds.toArchive(replacedId), part.file()));
       }
       replacedRows.drop();
     }
-    replacedCopy.invalidate();
+    replacedCopy.reset();
     versionChangeBytes += SWITCH_COST_BYTES;
     source.stagedVersionId = 0;
     source.newestRow = source.newestStagedRow;
   }
 
   private void dropStagedRows(ShardTable table) {
-    table.stagedCopy.invalidate();
+    table.stagedCopy.reset();
     SourceTable rows = table.stagedRows;
     if (rows != null) {
       table.stagedRows = null;
-      addByteCount(-rows.getByteCount());
       rows.drop();
     }
   }
@@ -531,7 +566,6 @@ public final class ShardState {
       tablesById.remove(tableId);
       source.invalidateCopies();
       dropStagedRows(source);
-      addByteCount(-source.rows.getByteCount());
       source.rows.drop();
     }
   }

@@ -52,13 +52,14 @@ public final class SnapshotLoader {
       file = content.createFile(state);
       fileTableId = tableId;
     }
-    if (file == null || !TableIds.isArchive(tableId)) {
-      state.loadChunk(rows);
-    }
     if (file != null) {
+      if (!TableIds.isArchive(tableId)) {
+        state.loadFileRows(rows);
+      }
       file.appendBlock(rows, rowCount);
       return;
     }
+    state.loadChunk(rows);
     for (RowBlockReader row = new RowBlockReader(rows); row.next(); ) {
       content.rows.append(tableId, row);
     }
@@ -66,7 +67,7 @@ public final class SnapshotLoader {
 
   private void finishFile() {
     if (file != null) {
-      content.addFile(fileTableId, file);
+      content.addFile(fileTableId, file.getPrefix());
       state.attachFile(fileTableId, file);
       file = null;
     }

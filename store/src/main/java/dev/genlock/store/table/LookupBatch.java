@@ -125,6 +125,17 @@ public final class LookupBatch {
     Records.copyRange(records[index], templates[index], start, end, output, 0);
   }
 
+  /** Loads into the CPU cache where the index with {@code root} would hold a window of slots. */
+  void loadHomeSlots(long root, long[] slots, int start, int end) {
+    for (int i = start; i < end; i++) {
+      int position = SlotIndex.getPosition(slots[i]);
+      long segment = SlotIndex.findSegment(root, position);
+      offsets[i - start] =
+          SlotIndex.getSlotOffset(segment, SlotIndex.getHomeIndex(segment, position));
+    }
+    loadOffsets(end - start);
+  }
+
   /** Loads the records of the first {@code slotCount} slots into the CPU cache. */
   void loadSlotRecords(long[] slots, int slotCount) {
     for (int start = 0; start < slotCount; start += WINDOW_SIZE) {

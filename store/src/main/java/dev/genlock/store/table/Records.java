@@ -158,12 +158,29 @@ final class Records {
       int keyOffset,
       byte[] row,
       int rowOffset) {
+    int bodyLength = getRowLength(header) - RowHeader.SOURCE_HEADER_SIZE;
+    boolean writesForward = isCompact(header) && bodyLength >= Long.BYTES;
+    if (writesForward) {
+      MEMORY.set(WORD, record, header);
+    }
     if (hasShortenedKey(header)) {
       MEMORY.set(WORD, record + COMPACT_HEADER_SIZE, LittleEndian.getLong(key, keyOffset));
     } else {
       writeBytes(key, keyOffset, record + getHeaderSize(header), getKeyLength(header));
     }
-    writeRow(record, header, template, row, rowOffset);
+    if (!writesForward) {
+      writeRow(record, header, template, row, rowOffset);
+      return;
+    }
+    // Each word overwrites the excess of the previous one. A load would wait for those stores.
+    long eventTime = RowHeader.getEventTimeMicros(row, rowOffset);
+    long createdTime = LittleEndian.getLong(row, rowOffset + RowHeader.CREATED_TIME_OFFSET);
+    long body = record + getBodyOffset(header);
+    long created = body - getCreatedSize(header);
+    MEMORY.set(
+        WORD, created - getEventSize(header), encodeZigzag(eventTime - getTemplateTime(template)));
+    MEMORY.set(WORD, created, encodeZigzag(createdTime - getCreatedBase(header, eventTime)));
+    writeBytes(row, rowOffset + RowHeader.SOURCE_HEADER_SIZE, body, bodyLength);
   }
 
   /**

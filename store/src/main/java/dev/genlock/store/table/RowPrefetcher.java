@@ -10,7 +10,9 @@ public final class RowPrefetcher implements KeyPrefetcher {
 
   @Override
   public void addKey(Table table, long hash) {
-    lookups.setLookup(keyCount, (RowTable) table.getPrefetchedTable(), hash);
+    RowTable rows = (RowTable) table.getPrefetchedTable();
+    rows.completePuts();
+    lookups.setLookup(keyCount, rows, hash);
     if (++keyCount == LookupBatch.WINDOW_SIZE) {
       flush();
     }

@@ -37,6 +37,9 @@ public final class RowTable implements SourceTable {
   private final TableMemory memory;
   private RecordHeap heap;
 
+  /** Null in a table that other threads read. */
+  private @Nullable DeferredSlots deferredSlots;
+
   /** During a compaction, holds the records at and after {@code compactionPosition}. */
   private @Nullable RecordHeap drainingHeap;
 
@@ -70,23 +73,97 @@ public final class RowTable implements SourceTable {
       byte[] row,
       int rowOffset,
       int rowLength) {
+    completePuts();
+    int position = computePosition(hash);
+    long record = createRecord(position, key, keyOffset, keyLength, row, rowOffset, rowLength);
+    indexRecord(position, key, keyOffset, keyLength, record, keyLength + rowLength);
+  }
+
+  @Override
+  public void putDeferred(
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
+    int position = computePosition(hash);
+    long record = createRecord(position, key, keyOffset, keyLength, row, rowOffset, rowLength);
+    byteCount += keyLength + rowLength;
+    if (deferredSlots == null) {
+      deferredSlots = new DeferredSlots();
+      memory.addDeferringTable(this);
+    }
+    deferredSlots.addSlot(SlotIndex.createSlot(position, record));
+    if (deferredSlots.getCount() == DeferredSlots.MAX_COUNT) {
+      completePuts();
+    }
+  }
+
+  @Override
+  public void completePuts() {
+    if (deferredSlots != null) {
+      indexSlots(deferredSlots);
+    }
+  }
+
+  private void indexSlots(DeferredSlots deferred) {
+    deferredSlots = null;
+    memory.removeDeferringTable(this);
+    index.expectAtLeast(deferred.getCount());
+    long[] slots = deferred.sortSlots(Math.max(0, index.getDirectoryDepth() - 1));
+    Scratch scratch = SCRATCH.get();
+    for (int start = 0; start < deferred.getCount(); start += LookupBatch.WINDOW_SIZE) {
+      int end = Math.min(deferred.getCount(), start + LookupBatch.WINDOW_SIZE);
+      scratch.lookups.loadHomeSlots(index.getRoot(), slots, start, end);
+      for (int i = start; i < end; i++) {
+        if (index.tryAddSlot(slots[i])) {
+          rowCount++;
+        } else {
+          long record = SlotIndex.getRecord(slots[i]);
+          int keyLength = Records.getKeyLength(Records.readHeader(record));
+          byte[] key = new byte[keyLength];
+          Records.copyKey(record, key);
+          indexRecord(SlotIndex.getPosition(slots[i]), key, 0, keyLength, record, 0);
+        }
+      }
+    }
+  }
+
+  int getDeferredCount() {
+    return deferredSlots == null ? 0 : deferredSlots.getCount();
+  }
+
+  private long createRecord(
+      int position,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
     long header = encodeHeader(key, keyOffset, keyLength, row, rowOffset, rowLength);
     if (dropped) {
       throw new IllegalStateException("the table is dropped");
     }
-    int position = computePosition(hash);
-    RecordHeap target = selectHeap(position);
-    long record = target.allocateRecord(Records.getSize(header));
+    long record = selectHeap(position).allocateRecord(Records.getSize(header));
     Records.writeRecord(record, header, template, key, keyOffset, row, rowOffset);
+    return record;
+  }
+
+  /** {@code uncountedBytes} is the part of the key and row that the byte count lacks. */
+  private void indexRecord(
+      int position, byte[] key, int keyOffset, int keyLength, long record, int uncountedBytes) {
     long replaced = index.putRecord(position, key, keyOffset, keyLength, record);
     if (replaced == 0) {
       rowCount++;
-      byteCount += keyLength + rowLength;
+      byteCount += uncountedBytes;
       return;
     }
     long oldHeader = Records.readHeader(replaced);
-    target.retireRecord(replaced, Records.getSize(oldHeader));
-    addByteCount(rowLength - Records.getRowLength(oldHeader));
+    selectHeap(position).retireRecord(replaced, Records.getSize(oldHeader));
+    addByteCount(uncountedBytes - keyLength - Records.getRowLength(oldHeader));
     // Free records pile up when rows move to other size classes.
     if (heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3)) {
       scheduleCompaction();
@@ -119,6 +196,7 @@ public final class RowTable implements SourceTable {
   @Override
   public boolean remove(long hash, byte[] key, int keyOffset, int keyLength) {
     Objects.checkFromIndexSize(keyOffset, keyLength, key.length);
+    completePuts();
     int position = computePosition(hash);
     long record = index.removeRecord(position, key, keyOffset, keyLength);
     if (record == 0) {
@@ -173,7 +251,7 @@ public final class RowTable implements SourceTable {
       int rowOffset,
       int rowLength) {
     long header = encodeHeader(key, keyOffset, keyLength, row, rowOffset, rowLength);
-    long record = index.findRecord(computePosition(hash), key, keyOffset, keyLength);
+    long record = findRecord(hash, key, keyOffset, keyLength);
     long oldHeader = record == 0 ? 0 : Records.readHeader(record);
     if (record == 0
         || Records.isCompact(oldHeader) != Records.isCompact(header)
@@ -190,15 +268,17 @@ public final class RowTable implements SourceTable {
   public int copyRow(
       long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
     return Records.copyRow(
-        index.findRecord(computePosition(hash), key, keyOffset, keyLength),
-        template,
-        output,
-        outputOffset);
+        findRecord(hash, key, keyOffset, keyLength), template, output, outputOffset);
   }
 
   @Override
   public boolean contains(long hash, byte[] key, int keyOffset, int keyLength) {
-    return index.findRecord(computePosition(hash), key, keyOffset, keyLength) != 0;
+    return findRecord(hash, key, keyOffset, keyLength) != 0;
+  }
+
+  private long findRecord(long hash, byte[] key, int keyOffset, int keyLength) {
+    completePuts();
+    return index.findRecord(computePosition(hash), key, keyOffset, keyLength);
   }
 
   @Override
@@ -206,6 +286,7 @@ public final class RowTable implements SourceTable {
     if (!isScanCursor(cursor)) {
       throw new IllegalArgumentException("cursor " + cursor + " did not come from a scan");
     }
+    completePuts();
     Scratch scratch = SCRATCH.get();
     int position =
         visitSlots(
@@ -223,7 +304,7 @@ public final class RowTable implements SourceTable {
   @Override
   public void sample(RandomGenerator random, int count, int tableId, RowBlockWriter output) {
     Scratch scratch = SCRATCH.get();
-    if (rowCount <= count) {
+    if (getRowCount() <= count) {
       visitSlots(
           0, Long.MAX_VALUE, scratch, slot -> scratch.copyRecord(slot, template, tableId, output));
       return;
@@ -240,6 +321,7 @@ public final class RowTable implements SourceTable {
 
   @Override
   public long getRowCount() {
+    completePuts();
     return rowCount;
   }
 
@@ -254,6 +336,7 @@ public final class RowTable implements SourceTable {
       return;
     }
     dropped = true;
+    deferredSlots = null;
     index.retireSegments();
     heap.retireBlocks();
     retireDrainingHeap();
@@ -275,6 +358,7 @@ public final class RowTable implements SourceTable {
     if (dropped) {
       return true;
     }
+    completePuts();
     if (drainingHeap == null) {
       drainingHeap = heap;
       heap = new RecordHeap(memory);
@@ -358,6 +442,7 @@ public final class RowTable implements SourceTable {
 
   @Override
   public void publishTo(TableDirectory directory, int tableId, long version, int dataVersionId) {
+    completePuts();
     directory.publish(tableId, this, version, dataVersionId);
   }
 

@@ -2,6 +2,7 @@ package dev.genlock.store.table;
 
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -75,9 +76,26 @@ final class SlotIndex {
     return (slot & ((1L << RECORD_BITS) - 1)) << 3;
   }
 
+  static long createSlot(int position, long record) {
+    return (long) position << RECORD_BITS | record >>> 3;
+  }
+
   /** Takes effect with the first key, because the root must not precede the table's template. */
   void expectKeys(long keyCount) {
     expectedKeyCount = keyCount;
+  }
+
+  /** Creates the segments of an empty index for {@code keyCount} keys, or more if expected. */
+  void expectAtLeast(int keyCount) {
+    if (root == 0) {
+      expectedKeyCount = Math.max(expectedKeyCount, keyCount);
+      createFirstSegments();
+    }
+  }
+
+  /** Returns the number of position bits that select the smallest segments. */
+  int getDirectoryDepth() {
+    return getDepth(root);
   }
 
   long getRoot() {
@@ -145,9 +163,33 @@ final class SlotIndex {
         }
         continue;
       }
-      writeSlot(segment, index, (long) position << RECORD_BITS | record >>> 3);
+      writeSlot(segment, index, createSlot(position, record));
       return getRecord(slot);
     }
+  }
+
+  /**
+   * Publishes {@code slot} without reading a record. It returns false, and changes nothing, if the
+   * key may be present or the segment has to grow.
+   */
+  boolean tryAddSlot(long slot) {
+    int position = getPosition(slot);
+    long segment = findSegment(position);
+    if (segment == 0 || isFull(segment, position)) {
+      return false;
+    }
+    long startOffset = segment >>> 16;
+    long endOffset = startOffset + 8L * getCapacity(segment);
+    long offset = startOffset + 8L * getHomeIndex(segment, position);
+    for (long other; (other = MEMORY.get(JAVA_LONG_UNALIGNED, offset)) != 0; ) {
+      if (getPosition(other) == position) {
+        return false;
+      }
+      offset = offset + 8 == endOffset ? startOffset : offset + 8;
+    }
+    SLOTS.setRelease(MEMORY, offset, slot);
+    keyCounts[getFirstIndex(segment, position)]++;
+    return true;
   }
 
   /** Unpublishes the key, and returns its record, or 0 if it was absent. */
@@ -202,7 +244,7 @@ final class SlotIndex {
     while (readSlot(segment, index) != slot) {
       index++;
     }
-    writeSlot(segment, index, (long) position << RECORD_BITS | record >>> 3);
+    writeSlot(segment, index, createSlot(position, record));
   }
 
   /** Returns the end of the range of positions that one {@link #collectSlots} call covers. */

@@ -25,6 +25,23 @@ public interface SourceTable extends Table {
       int rowOffset,
       int rowLength);
 
+  /**
+   * Like {@link #put}, for a table that no other thread reads before {@link #completePuts} or
+   * {@link #publishTo}. Until then the byte count may include replaced rows.
+   */
+  default void putDeferred(
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
+    putUnshared(hash, key, keyOffset, keyLength, row, rowOffset, rowLength);
+  }
+
+  default void completePuts() {}
+
   /** Sizes the index of an empty table for {@code rowCount} rows, so that it need not grow. */
   default void expectRows(long rowCount) {}
 

@@ -29,7 +29,11 @@ public final class TableMemory implements TableFactory, AutoCloseable {
     }
   }
 
+  /** Each takes up to 16 bytes of heap. */
+  private static final long MAX_DEFERRED_SLOT_COUNT = Runtime.getRuntime().maxMemory() / 2048;
+
   private final ReaderEpochs epochs;
+  private final LinkedHashSet<RowTable> deferringTables = new LinkedHashSet<>();
   private final LinkedHashSet<RowTable> tables = new LinkedHashSet<>();
   private final ArrayDeque<RowTable> compactionQueue = new ArrayDeque<>(0);
   private final ArrayDeque<RetiredBatch> sealedBatches = new ArrayDeque<>(0);
@@ -93,6 +97,10 @@ public final class TableMemory implements TableFactory, AutoCloseable {
 
   @Override
   public void reclaim() {
+    while (deferringTables.stream().mapToLong(RowTable::getDeferredCount).sum()
+        > MAX_DEFERRED_SLOT_COUNT) {
+      deferringTables.getFirst().completePuts();
+    }
     RowTable table = compactionQueue.peek();
     if (table != null && table.advanceCompaction(COMPACTION_BYTES_PER_RECLAIM)) {
       compactionQueue.remove();
@@ -167,6 +175,15 @@ public final class TableMemory implements TableFactory, AutoCloseable {
 
   void removeTable(RowTable table) {
     tables.remove(table);
+    removeDeferringTable(table);
+  }
+
+  void addDeferringTable(RowTable table) {
+    deferringTables.add(table);
+  }
+
+  void removeDeferringTable(RowTable table) {
+    deferringTables.remove(table);
   }
 
   private void sealBatch() {

@@ -267,7 +267,7 @@ class ArchiveStoreTest {
     commitFiles(List.of(kept));
 
     RowFileDirectory.createTemporaryDirectory(directory);
-    files.deleteOtherFiles(store.getFiles().getFileIds());
+    files.deleteOtherBlocks(store.getFiles().listLastBlocks());
 
     assertThat(findFiles(directory, "secret")).isEmpty();
     assertThat(findFiles(directory, "kept")).hasSize(1);

@@ -30,7 +30,7 @@ class BlockCacheTest {
     byte[] rows = new byte[BLOCK_BYTES];
     for (int fileId = 1; fileId <= 60; fileId++) {
       blocks.add(new Block(fileId, 0, 0, BLOCK_BYTES));
-      files.appendBlock(blocks.getLast(), rows);
+      files.appendBlock(blocks.getLast(), rows, 0);
     }
   }
 

@@ -70,7 +70,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
                 metrics),
             _ -> true);
     replicas.recover();
-    archiveFiles.deleteOtherFiles(archives.getFiles().getFileIds());
+    archiveFiles.deleteOtherBlocks(archives.getFiles().listLastBlocks());
     archives.endRecovery();
     tick();
   }

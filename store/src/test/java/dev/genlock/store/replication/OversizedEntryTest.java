@@ -47,10 +47,12 @@ class OversizedEntryTest {
     RowBlockWriter noRows = new RowBlockWriter();
     TableCommand start = new TableCommand(TableCommand.Kind.START_VIEW, VIEW_ID, SOURCE_ID, 1);
     log.recover(
-        LogEntry.create(1, 1, 0, 0, new LogEntry.Content(0, List.of(start), noRows, noRows)));
+        LogEntry.create(1, 1, 0, 0, new LogEntry.Content(0, List.of(start), noRows, noRows))
+            .getBytes());
     log.recover(
-        createFormat1Entry(createRows(VIEW_ID, RowLayout.MAX_ROW_SIZE), createRows(SOURCE_ID, 30)));
-    log.recover(LogEntry.create(2, 3, 1, 1, LogEntry.Content.createEmpty()));
+        createFormat1Entry(createRows(VIEW_ID, RowLayout.MAX_ROW_SIZE), createRows(SOURCE_ID, 30))
+            .getBytes());
+    log.recover(LogEntry.create(2, 3, 1, 1, LogEntry.Content.createEmpty()).getBytes());
     assertThat(log.getEntriesAfter(1)).anyMatch(LogEntry::isOversized);
 
     log.shrinkOversizedEntries();

@@ -33,7 +33,7 @@ class CheckpointScanTest {
     CheckpointContent second = new CheckpointContent();
     finishScan(new CheckpointScan(state, second));
 
-    assertThat(second.getTableFileBytes()).isEqualTo(state.getTableByteCount());
+    assertThat(second.getTableFileBytes()).isEqualTo(changes ? state.getTableByteCount() : 0);
     assertThat(second.getFiles().equals(first.getFiles())).isEqualTo(!changes);
   }
 

@@ -84,6 +84,36 @@ class RowTableTest {
                 .sum());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 3000, 400_000})
+  void deferredPutsTakeEffectInOrderBeforeAnyOtherCall(int putsPerCall) {
+    SplittableRandom deferredRandom = new SplittableRandom(putsPerCall);
+    Map<Integer, byte[]> expectedRows = new HashMap<>();
+    byte[] output = new byte[64];
+    for (int putCount = 1; putCount <= 400_000; putCount++) {
+      int id = deferredRandom.nextInt(200_000);
+      byte[] row = new byte[1 + deferredRandom.nextInt(output.length)];
+      deferredRandom.nextBytes(row);
+      // Pairs of keys share a hash.
+      table.putDeferred(id / 2, encodeKey(id), 0, 8, row, 0, row.length);
+      expectedRows.put(id, row);
+      if (putCount % putsPerCall == 0) {
+        assertThat(table.remove(id / 2, encodeKey(id), 0, 8)).isTrue();
+        expectedRows.remove(id);
+        memory.reclaim();
+      }
+    }
+    assertThat(table.getRowCount()).isEqualTo(expectedRows.size());
+    assertThat(table.getByteCount())
+        .isEqualTo(expectedRows.values().stream().mapToLong(row -> 8 + row.length).sum());
+    assertThat(expectedRows.keySet())
+        .allMatch(
+            id ->
+                Arrays.equals(
+                    expectedRows.get(id),
+                    Arrays.copyOf(output, table.copyRow(id / 2, encodeKey(id), 0, 8, output, 0))));
+  }
+
   @Test
   void keysWithEqualHashesStayDistinct() {
     byte[] output = new byte[1];
