@@ -14,10 +14,12 @@ import dev.genlock.cli.command.PathArguments;
 import dev.genlock.cli.command.ToolCommand;
 import dev.genlock.cli.definition.ApplyCommand;
 import dev.genlock.cli.definition.DiffCommand;
+import dev.genlock.cli.definition.FeatureCommand;
 import dev.genlock.cli.definition.GarbageCollectionCommand;
 import dev.genlock.cli.definition.GenerationCommand;
 import dev.genlock.cli.definition.InitCommand;
 import dev.genlock.cli.definition.PlanCommand;
+import dev.genlock.cli.definition.ValidateCommand;
 import dev.genlock.cli.erasure.EraseCommand;
 import dev.genlock.cli.erasure.ErasuresCommand;
 import dev.genlock.cli.rollout.AdmitCommand;
@@ -78,6 +80,7 @@ public final class Genlock {
           CredentialsCommand.class,
           TokenCommand.class,
           InitCommand.class,
+          ValidateCommand.class,
           PlanCommand.class,
           ApplyCommand.class,
           LoadCommand.class,
@@ -94,6 +97,7 @@ public final class Genlock {
           GetCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
+          FeatureCommand.class,
           DiffCommand.class,
           GenerationCommand.class,
           DeploymentCommand.class,

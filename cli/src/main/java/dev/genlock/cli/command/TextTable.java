@@ -26,6 +26,15 @@ public final class TextTable {
     rows.add(row);
   }
 
+  /** Returns a cell with the first few of {@code names}. */
+  public static String abbreviateNames(List<String> names) {
+    int shownCount = Math.min(3, names.size());
+    String shown = String.join(", ", names.subList(0, shownCount));
+    return shownCount == names.size()
+        ? shown
+        : shown + " and " + (names.size() - shownCount) + " more";
+  }
+
   public boolean isEmpty() {
     return rows.size() == 1;
   }

@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Parameters;
 
-/** The file arguments of {@code plan} and {@code apply}. */
-final class DefinitionFiles {
+/** The file arguments of {@code validate}, {@code plan} and {@code apply}. */
+public final class DefinitionFiles {
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
@@ -27,6 +27,15 @@ final class DefinitionFiles {
   private List<Path> paths;
 
   Map<String, List<DefinitionFile>> createRequestBody() throws IOException {
+    return Map.of("files", readFiles());
+  }
+
+  List<DefinitionFile> readFiles() throws IOException {
+    return readFiles(paths);
+  }
+
+  /** Reads each file once. A directory stands for the definition files below it. */
+  public static List<DefinitionFile> readFiles(List<Path> paths) throws IOException {
     List<DefinitionFile> contents = new ArrayList<>();
     Set<Path> seenFiles = new HashSet<>();
     for (Path path : paths) {
@@ -36,7 +45,7 @@ final class DefinitionFiles {
         }
       }
     }
-    return Map.of("files", contents);
+    return contents;
   }
 
   /** Follows links and skips hidden names. A directory that cannot be read fails the command. */

@@ -2,8 +2,11 @@ package dev.genlock.cli.rollout;
 
 import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.definition.DefinitionFiles;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.generation.OfflineCatalog;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +47,24 @@ public final class ManifestCommand {
         description = "Accept generations that differ in unit, expression or source.")
     boolean allowDifferences;
 
+    @Option(
+        names = "--definitions",
+        paramLabel = "PATH",
+        description =
+            "Use this definition file or directory instead of a cluster. Every generation is then numbered 1. Repeatable.")
+    @Nullable List<Path> definitionPaths;
+
     @Override
-    protected void execute() {
+    protected void execute() throws IOException {
+      AdminRequest.CreateManifest request =
+          new AdminRequest.CreateManifest(features, allowDifferences);
       JsonNode manifest =
-          getGateway()
-              .post("/v1/manifests", new AdminRequest.CreateManifest(features, allowDifferences));
+          definitionPaths == null
+              ? getGateway().post("/v1/manifests", request)
+              : Output.MAPPER.readTree(
+                  new OfflineCatalog(DefinitionFiles.readFiles(definitionPaths))
+                      .createManifest(request)
+                      .toJson());
       if (outputFile == null) {
         output.printResult(manifest, manifest::toPrettyString);
         return;

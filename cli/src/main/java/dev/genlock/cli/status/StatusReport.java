@@ -114,7 +114,7 @@ final class StatusReport {
           view.rowCount(),
           ByteSizes.formatViewSize(view.byteCount()),
           view.refusals().isEmpty() ? "yes" : "no: " + view.refusals().getFirst().formatCause(),
-          abbreviate(view.pinnedBy()));
+          TextTable.abbreviateNames(view.pinnedBy()));
     }
     appendTable(table);
   }
@@ -218,14 +218,6 @@ final class StatusReport {
       return "leader";
     }
     return Boolean.FALSE.equals(node.reachable()) ? "unreachable" : "voter";
-  }
-
-  private static String abbreviate(List<String> names) {
-    int shownCount = Math.min(3, names.size());
-    String shown = String.join(", ", names.subList(0, shownCount));
-    return shownCount == names.size()
-        ? shown
-        : shown + " and " + (names.size() - shownCount) + " more";
   }
 
   private void appendTable(TextTable table) {

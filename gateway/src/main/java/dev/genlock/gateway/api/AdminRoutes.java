@@ -6,6 +6,7 @@ import static dev.genlock.gateway.http.ApiRequest.requireField;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Keyspace;
@@ -146,6 +147,8 @@ public final class AdminRoutes {
   private void registerOperations(Router router) {
     router.addGet(
         "/v1/status", List.of("source", "view", "deployment"), call(AdminRoutes::parseStatus));
+    router.addGet(
+        "/v1/features", List.of("search", "unused"), call(AdminRoutes::parseFeatureQuery));
     router.addGet("/v1/cluster", List.of(), call(request -> new AdminRequest.GetNodes()));
     router.addChange(
         "/v1/cluster/upgrade", callWithoutBody(request -> new AdminRequest.UpgradeCluster()));
@@ -369,6 +372,15 @@ public final class AdminRoutes {
     return sources.isEmpty() && views.isEmpty() && deployments.isEmpty()
         ? AdminRequest.GetStatus.ALL
         : new AdminRequest.GetStatus(sources, views, deployments);
+  }
+
+  private static AdminRequest<?> parseFeatureQuery(ApiRequest request) {
+    String unused = request.findParameter("unused");
+    Duration duration = unused == null ? null : Durations.parse(unused);
+    if (unused != null && duration == null) {
+      throw invalidArgument("unused is never; expected a duration such as 30d");
+    }
+    return new AdminRequest.ListFeatures(request.findParameter("search"), duration);
   }
 
   private static AdminRequest<?> parseHistory(ApiRequest request) {

@@ -37,6 +37,7 @@ public final class AccessPolicy {
       principal.checkDescribeManifest(get.manifestId());
     } else if (request instanceof AdminRequest.GetStatus
         || request instanceof AdminRequest.GetHistory
+        || request instanceof AdminRequest.ListFeatures
         || request instanceof AdminRequest.GetKeyspaces
         || request instanceof AdminRequest.GetErasure
         || request instanceof AdminRequest.GetErasures

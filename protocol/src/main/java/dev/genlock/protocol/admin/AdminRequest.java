@@ -285,6 +285,20 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /**
+   * Lists the features of the unretired view generations.
+   *
+   * @param search text that a feature's name, owner, unit or description must contain, in any case
+   * @param unused for how long a feature must not have been read
+   */
+  record ListFeatures(@Nullable String search, @Nullable Duration unused)
+      implements Query<FeaturesReply> {
+    @Override
+    public Class<FeaturesReply> getReplyType() {
+      return FeaturesReply.class;
+    }
+  }
+
   /** Reports the keyspaces and their reshards. */
   record GetKeyspaces() implements Query<KeyspacesReply> {
     @Override

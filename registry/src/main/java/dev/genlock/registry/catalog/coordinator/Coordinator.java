@@ -57,6 +57,7 @@ public final class Coordinator {
     leader = new Leader(host, stateMachine, rollbackWindow);
     services = new LeaderServices(leader, hasAuthenticatedCallers);
     new WatchMonitor(services).schedulePoll();
+    FeatureHandlers.schedulePoll(services);
   }
 
   /** Ends the term. Requests that are not submitted yet fail with UNAVAILABLE. */

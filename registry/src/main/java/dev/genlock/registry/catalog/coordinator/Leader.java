@@ -18,12 +18,16 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's access to its host during one term of leadership. Every future that it returns
  * completes on the event loop, and fails with UNAVAILABLE once the term has ended.
  */
 final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   static final AdminOptions INTERNAL =
       AdminOptions.DEFAULT.withCaller(HistoryReply.REGISTRY_CALLER);
 
@@ -126,6 +130,13 @@ final class Leader {
           new GenlockException(ErrorCode.UNAVAILABLE, "the registry leader changed; retry"));
     } else {
       future.complete(value);
+    }
+  }
+
+  /** Logs the failure of work that a poll repeats, unless it is null, a refusal or an outage. */
+  static void logDefect(String message, @Nullable Throwable failure) {
+    if (failure != null && !(getCause(failure) instanceof GenlockException)) {
+      LOG.error(message, failure);
     }
   }
 

@@ -16,6 +16,7 @@ final class RequestHandlers {
               ClusterHandlers.createHandlers(),
               DefinitionHandlers.createHandlers(),
               ErasureHandlers.createHandlers(),
+              FeatureHandlers.createHandlers(),
               GenerationHandlers.createHandlers(),
               LoadHandlers.createHandlers(),
               ManifestHandlers.createHandlers(),

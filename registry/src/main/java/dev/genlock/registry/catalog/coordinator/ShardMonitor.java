@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
@@ -23,15 +22,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Owns the leader's knowledge of the shards. It surveys them for commands, and polls them so that
  * the log records the activity of each source before the shards forget it.
  */
 final class ShardMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardMonitor.class);
+
   private static final long POLL_INTERVAL_NANOS = 2_000_000_000L;
 
   /** Each node reports each source, so this bounds the share of the loop that polls take. */
@@ -222,9 +219,7 @@ final class ShardMonitor {
             .thenCompose(this::recordEvidence)
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
-                    LOG.error("cannot record the progress of sources", failure);
-                  }
+                  Leader.logDefect("cannot record the progress of sources", failure);
                   leader.host.getLoop().schedule(getPollIntervalNanos(), this::poll);
                 });
   }

@@ -36,7 +36,6 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
-import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -145,11 +144,7 @@ final class StatusReporter {
     if (editor.isRestoring()) {
       warnings.add(RestoreManager.describeUnfinishedRestore(editor));
     }
-    if (!evidence.uncoveredShardIds().isEmpty()) {
-      warnings.add(
-          "no primary answered for shards %s, so the counts of their keyspaces are missing"
-              .formatted(Messages.formatList(evidence.uncoveredShardIds())));
-    }
+    Stream.ofNullable(evidence.describeUncoveredShards()).forEach(warnings::add);
     editor
         .backfillFailures
         .keySet()

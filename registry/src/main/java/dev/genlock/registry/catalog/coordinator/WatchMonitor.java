@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.PromotionWatch;
@@ -21,16 +20,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Drives the watches of promotions. It holds nothing that a new leader would miss: the image has
  * each watch's state, and the store nodes have the counts.
  */
 final class WatchMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(WatchMonitor.class);
   private static final long POLL_INTERVAL_NANOS = MissingValueCounts.REPORT_INTERVAL_NANOS;
 
   /** The time after a watch's end in which the last reports arrive. */
@@ -66,7 +61,7 @@ final class WatchMonitor {
             .thenRun(this::startRollbacks)
             .whenComplete(
                 (_, failure) -> {
-                  logDefect(failure);
+                  Leader.logDefect("cannot advance the watches of promotions", failure);
                   schedulePoll();
                 });
   }
@@ -164,7 +159,7 @@ final class WatchMonitor {
                 evidence -> context.commitAction(rollback.action(), evidence.withRoutes(List.of())))
             .whenComplete(
                 (_, failure) -> {
-                  logDefect(failure);
+                  Leader.logDefect("cannot advance the watches of promotions", failure);
                   leader
                       .host
                       .getLoop()
@@ -194,12 +189,5 @@ final class WatchMonitor {
     return leader.host.getImage().deployments().values().stream()
         .filter(deployment -> deployment.watch() != null && deployment.watch().state() == state)
         .toList();
-  }
-
-  /** A refusal or an outage needs no message, because the next poll repeats the work. */
-  private static void logDefect(@Nullable Throwable failure) {
-    if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
-      LOG.error("cannot advance the watches of promotions", failure);
-    }
   }
 }

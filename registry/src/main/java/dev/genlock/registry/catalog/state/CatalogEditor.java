@@ -62,6 +62,7 @@ public final class CatalogEditor {
   public int lastKeyspaceId;
   public PSortedMap<String, StoredManifest> manifests;
   public PSortedMap<String, RouteHistory> routeHistories;
+  public PSortedMap<Integer, List<Long>> featureReads;
   public long purgedErasureEpoch;
   public @Nullable CatalogUpload catalogUpload;
   public @Nullable RestoreState restore;
@@ -121,6 +122,7 @@ public final class CatalogEditor {
     lastKeyspaceId = state.lastKeyspaceId();
     manifests = state.manifests();
     routeHistories = state.routeHistories();
+    featureReads = state.featureReads();
   }
 
   public CatalogState toState() {
@@ -138,6 +140,7 @@ public final class CatalogEditor {
         backfillFailures,
         manifests,
         routeHistories,
+        featureReads,
         purgedErasureEpoch,
         catalogUpload,
         restore);

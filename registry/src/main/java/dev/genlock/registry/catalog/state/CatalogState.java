@@ -4,6 +4,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -22,6 +23,7 @@ import org.pcollections.TreePMap;
  *     initial load, the backfill that every shard has committed
  * @param purgedErasureEpoch every store node has purged the erasures up to this epoch
  * @param backfillFailures for each LAPSED view generation whose backfill failed, the cause
+ * @param featureReads by view id, the cluster time of a recent read of each feature, or 0
  * @param restore null unless the catalog came from a backup
  */
 public record CatalogState(
@@ -38,6 +40,7 @@ public record CatalogState(
     PSortedMap<Integer, String> backfillFailures,
     PSortedMap<String, StoredManifest> manifests,
     PSortedMap<String, RouteHistory> routeHistories,
+    PSortedMap<Integer, List<Long>> featureReads,
     long purgedErasureEpoch,
     @Nullable CatalogUpload catalogUpload,
     @Nullable RestoreState restore) {
@@ -49,6 +52,7 @@ public record CatalogState(
           TreePMap.empty(),
           GenerationIndex.createEmpty("source"),
           GenerationIndex.createEmpty("view"),
+          TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),

@@ -44,6 +44,8 @@ public record CatalogSnapshot(
     @Nullable SortedMap<Integer, String> backfillFailures,
     List<StoredManifest> manifests,
     List<RouteHistory> routeHistories,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @Nullable SortedMap<Integer, List<Long>> featureReads,
     List<SavedReply> replies,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<WriteLedger.Entry> writes,
     List<HistoryReply.Entry> history,
@@ -103,6 +105,7 @@ public record CatalogSnapshot(
         state.backfillFailures(),
         List.copyOf(state.manifests().values()),
         List.copyOf(state.routeHistories().values()),
+        state.featureReads(),
         retryRecords.replies(),
         retryRecords.writes().getEntries(),
         history,
@@ -140,6 +143,7 @@ public record CatalogSnapshot(
         backfillFailures == null ? TreePMap.empty() : TreePMap.from(backfillFailures),
         indexValues(manifests, StoredManifest::id),
         indexValues(routeHistories, RouteHistory::deployment),
+        featureReads == null ? TreePMap.empty() : TreePMap.from(featureReads),
         purgedErasureEpoch,
         catalogUpload,
         restore);
