@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 import genlock
-from genlock import _training
+from genlock import _command
 from local_cluster import COMMAND, TYPES_BY_COLUMN, convert_to_bits, define_source, define_view
 
 KEY_COUNT = 60
@@ -162,4 +162,4 @@ def test_command_of_the_checkout_is_the_default(monkeypatch, tmp_path):
     monkeypatch.delenv("GENLOCK_COMMAND")
     monkeypatch.setenv("PATH", str(tmp_path))
 
-    assert COMMAND.samefile(_training._find_command())
+    assert COMMAND.samefile(_command._find_command())

@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Mapping, Sequence
 from datetime import datetime, timedelta
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, Unpack
 
 import pandas as pd
 
@@ -22,6 +22,7 @@ from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity, erase
 from genlock._errors import GenlockError, create_argument_error
 from genlock._inputs import Columns
 from genlock._keys import KeyEncoder
+from genlock._loads import LoadData, LoadOptions, LoadResult, load_rows
 from genlock._manifest import Manifest, collect_fingerprints
 from genlock._proto import feature_service_pb2 as messages
 from genlock._rollouts import (
@@ -32,7 +33,7 @@ from genlock._rollouts import (
     DefinitionsResult,
     Rollout,
 )
-from genlock._status import Watch
+from genlock._status import Feature, Watch
 from genlock._writes import WriteResult, write_rows
 
 DEFAULT_READ_TIMEOUT = 5.0
@@ -147,6 +148,28 @@ class AsyncClient:
             overwrite,
             idempotency_key,
             timeout,
+        )
+
+    async def load(
+        self,
+        source: str,
+        data: LoadData,
+        *,
+        mode: Literal["merge", "replace"] = "merge",
+        as_of: datetime | None = None,
+        max_null_fraction: float | None = None,
+        max_delete_fraction: float | None = None,
+        dry_run: bool = False,
+        **options: Unpack[LoadOptions],
+    ) -> LoadResult:
+        named_options = {
+            "mode": mode,
+            "as_of": as_of,
+            "max_null_fraction": max_null_fraction,
+            "max_delete_fraction": max_delete_fraction,
+        }
+        return await load_rows(
+            self._connection, source, data, dry_run, {**named_options, **options}
         )
 
     async def erase_keys(
@@ -279,6 +302,15 @@ class AsyncClient:
     ) -> dict[str, Any]:
         selectors = {"source": sources, "view": views, "deployment": deployments}
         return await _status.get_status(self._connection, selectors, timeout)
+
+    async def list_features(
+        self,
+        *,
+        search: str | None = None,
+        unused: timedelta | str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> list[Feature]:
+        return await _status.list_features(self._connection, search, unused, timeout)
 
     async def roll_back_deployment(
         self,

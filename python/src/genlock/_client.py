@@ -3,7 +3,7 @@
 import os
 from collections.abc import Coroutine, Mapping, Sequence
 from datetime import datetime, timedelta
-from typing import Any, Literal, Self, TypeVar, cast
+from typing import Any, Literal, Self, TypeVar, Unpack, cast
 
 from genlock._async_client import (
     DEFAULT_READ_TIMEOUT,
@@ -16,6 +16,7 @@ from genlock._connection import Connection
 from genlock._data_versions import DEFAULT_ROLLBACK_TIMEOUT, DataVersion, SourceRollback
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity
 from genlock._inputs import Columns
+from genlock._loads import LoadData, LoadOptions, LoadResult
 from genlock._manifest import Manifest
 from genlock._rollouts import (
     DEFAULT_APPLY_TIMEOUT,
@@ -24,7 +25,7 @@ from genlock._rollouts import (
     DefinitionsResult,
     Rollout,
 )
-from genlock._status import Watch
+from genlock._status import Feature, Watch
 from genlock._writes import WriteResult
 
 _Result = TypeVar("_Result")
@@ -143,6 +144,46 @@ class Client:
                 overwrite=overwrite,
                 idempotency_key=idempotency_key,
                 timeout=timeout,
+            )
+        )
+
+    def load(
+        self,
+        source: str,
+        data: LoadData,
+        *,
+        mode: Literal["merge", "replace"] = "merge",
+        as_of: datetime | None = None,
+        max_null_fraction: float | None = None,
+        max_delete_fraction: float | None = None,
+        dry_run: bool = False,
+        **options: Unpack[LoadOptions],
+    ) -> LoadResult:
+        """Loads files or a frame into a source generation, and seals the load.
+
+        It runs ``genlock load``, from ``GENLOCK_COMMAND`` or ``PATH``, which must reach the store
+        nodes. Each of the result's ``warnings`` is also issued as a Python warning.
+
+        Args:
+            data: A file, a directory, a glob, an ``s3://`` location, a list of these, or a frame.
+            mode: ``replace`` switches to the rows as a full snapshot, all or nothing.
+            as_of: When the snapshot was taken. Default: its newest event time.
+            max_null_fraction: Refuses the load if more than this share of a column is null.
+                Default: refuses a replace in which a column that had values has none.
+            max_delete_fraction: Refuses a replace that deletes more of the fresh rows.
+                Default: 0.5.
+            dry_run: Compares the values with the served ones, and writes nothing.
+        """
+        return _run_coroutine(
+            self._client.load(
+                source,
+                data,
+                mode=mode,
+                as_of=as_of,
+                max_null_fraction=max_null_fraction,
+                max_delete_fraction=max_delete_fraction,
+                dry_run=dry_run,
+                **options,
             )
         )
 
@@ -349,6 +390,23 @@ class Client:
             self._client.get_status(
                 sources=sources, views=views, deployments=deployments, timeout=timeout
             )
+        )
+
+    def list_features(
+        self,
+        *,
+        search: str | None = None,
+        unused: timedelta | str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> list[Feature]:
+        """Returns the features of the unretired view generations.
+
+        Args:
+            search: Text that the name, owner, unit or description must contain, in any case.
+            unused: For how long, such as ``"30d"``, a feature must not have been read.
+        """
+        return _run_coroutine(
+            self._client.list_features(search=search, unused=unused, timeout=timeout)
         )
 
     def roll_back_deployment(

@@ -7,8 +7,9 @@ import os
 import ssl
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 import grpc
@@ -49,6 +50,8 @@ _SERVICE_PATH = "/genlock.v1.FeatureService/"
 # The process that has started gRPC's threads. A forked child has their state, but not the threads.
 _grpc_process_id: int | None = None
 
+_Result = TypeVar("_Result")
+
 
 def _claim_grpc() -> bool:
     """Returns whether this process can use the gRPC library."""
@@ -87,6 +90,7 @@ class Connection:
         self._metadata: tuple[tuple[str, str], ...] = ()
         self._load_token()
         self._certificates = certificates
+        self._ca_file = os.path.abspath(ca_file) if ca_file else None
         self._channel: Any = None
         self._methods: dict[str, Any] = {}
         self._channel_lock = threading.Lock()
@@ -199,9 +203,20 @@ class Connection:
             finally:
                 connection.close()
 
-        if self._is_blocking:
-            return exchange_messages()
-        return await asyncio.to_thread(exchange_messages)
+        return await self.run_blocking(exchange_messages)
+
+    async def run_blocking(self, function: Callable[[], _Result]) -> _Result:
+        return function() if self._is_blocking else await asyncio.to_thread(function)
+
+    def create_command_environment(self) -> dict[str, str]:
+        """Returns the environment in which the ``genlock`` command acts as this connection."""
+        environment = os.environ | {"GENLOCK_URL": self._url}
+        if self._explicit_token is not None:
+            environment.pop("GENLOCK_TOKEN_FILE", None)
+            environment["GENLOCK_TOKEN"] = self._explicit_token
+        if self._ca_file:
+            environment["GENLOCK_CA_FILE"] = self._ca_file
+        return environment
 
     async def sleep(self, seconds: float) -> None:
         if self._is_blocking:

@@ -1,8 +1,9 @@
-"""The cluster's status, and the watches of promotions."""
+"""The cluster's status, its features, and the watches of promotions."""
 
 import time
+import warnings
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import datetime, timedelta
 from typing import Any, Self
 from urllib.parse import urlencode
@@ -44,6 +45,37 @@ class Watch:
         )
 
 
+@dataclass(frozen=True)
+class Feature:
+    """A feature of one view generation.
+
+    Attributes:
+        readers: The deployments that route it to an admitted manifest.
+        view_byte_count: The derived columns of the whole view generation.
+        source_byte_count: The rows of its source generation, which other views share.
+        last_read: When a manifest with this feature was last read, or None if no read is known.
+    """
+
+    view: str
+    generation: int
+    name: str
+    type: str
+    unit: str | None
+    owner: str | None
+    description: str | None
+    state: str
+    readers: list[str]
+    view_byte_count: int
+    source_byte_count: int
+    last_read: datetime | None
+
+    @classmethod
+    def from_reply(cls, reply: dict[str, Any]) -> Self:
+        values = {field.name: reply[field.name] for field in fields(cls)}
+        values["last_read"] = reply["last_read"] and datetime.fromisoformat(reply["last_read"])
+        return cls(**values)
+
+
 def format_duration(parameter: str, duration: timedelta | str | None) -> str | None:
     if duration is None or isinstance(duration, str):
         return duration
@@ -82,3 +114,14 @@ async def wait_for_watch(connection: Connection, deployment: str, timeout: float
         if timeout is not None and time.monotonic() - start_time > timeout:
             raise GenlockError("TIMEOUT", f"the watch of {deployment} goes on after {timeout} s")
         await connection.sleep(_POLL_SECONDS)
+
+
+async def list_features(
+    connection: Connection, search: str | None, unused: timedelta | str | None, timeout: float
+) -> list[Feature]:
+    parameters = {"search": search, "unused": format_duration("unused", unused)}
+    query = urlencode({name: text for name, text in parameters.items() if text is not None})
+    reply = await connection.call_http(f"/v1/features?{query}", None, timeout)
+    for warning in reply["warnings"]:
+        warnings.warn(warning, stacklevel=2)
+    return [Feature.from_reply(feature) for feature in reply["features"]]

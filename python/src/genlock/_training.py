@@ -1,18 +1,12 @@
 """Training sets. The join runs in the ``genlock`` command, which has serving's transform code."""
 
-import json
 import os
-import re
-import shutil
-import subprocess
 import tempfile
 import warnings
 from collections.abc import Mapping, Sequence
 from datetime import datetime
-from importlib import metadata
 from pathlib import Path
 from typing import Literal, TypeAlias
-from urllib.parse import unquote, urlsplit
 
 import pandas as pd
 import pyarrow as pa
@@ -20,13 +14,12 @@ import pyarrow.parquet as pq
 
 from genlock._batch import FeatureStatus
 from genlock._columns import convert_table
+from genlock._command import convert_frame, explain_column_error, list_patterns, run_command
 from genlock._errors import GenlockError, create_argument_error
 from genlock._inputs import convert_columns
 from genlock._manifest import Manifest
 
 _Path: TypeAlias = str | os.PathLike[str]
-_USAGE_EXIT_CODE = 2
-_PLACEHOLDER_FIELD = "genlock_column_error"
 
 
 def build_training_set(
@@ -91,13 +84,13 @@ def build_training_set(
         for index, (source, history) in enumerate(sources.items()):
             if isinstance(history, pd.DataFrame):
                 path = directory / f"sources.{index}"
-                pq.write_table(pa.table(_convert_history(history, column_errors)), path)
+                pq.write_table(pa.table(convert_frame(history, column_errors)), path)
                 history = path
-            arguments += [f"--source={source}={pattern}" for pattern in _list_patterns(history)]
+            arguments += [f"--source={source}={pattern}" for pattern in list_patterns(history)]
         for source, files in (snapshots or {}).items():
-            arguments += [f"--snapshot={source}={pattern}" for pattern in _list_patterns(files)]
+            arguments += [f"--snapshot={source}={pattern}" for pattern in list_patterns(files)]
         for source, files in (corrections or {}).items():
-            arguments += [f"--correction={source}={pattern}" for pattern in _list_patterns(files)]
+            arguments += [f"--correction={source}={pattern}" for pattern in list_patterns(files)]
         for source, column in (created_time_columns or {}).items():
             arguments.append(f"--created-time-column={source}={column}")
         for source, since in (complete_since or {}).items():
@@ -108,78 +101,15 @@ def build_training_set(
         arguments += [f"--epoch-unit={epoch_unit}"] if epoch_unit else []
         arguments += [f"--quoting={quoting}"] if quoting else []
         try:
-            _run_command(arguments, directory)
+            process = run_command(["training-set", *arguments], directory)
         except GenlockError as error:
-            if placeholder := re.search(rf"{_PLACEHOLDER_FIELD}=(\d+)", error.message):
-                raise column_errors[int(placeholder[1])] from None
-            raise
+            raise explain_column_error(error, column_errors) from None
+        for line in process.stderr.splitlines():
+            if line.startswith("warning: "):
+                warnings.warn(line.removeprefix("warning: "), stacklevel=2)
         table = pq.read_table(directory / "output.parquet", read_dictionary=status_names)
     added = convert_table(table.select(added_names))
     for name in status_names:
         added[name] = added[name].cat.set_categories([status.value for status in FeatureStatus])
     added.index = entity_frame.index
     return pd.concat([entity_frame, added], axis=1)
-
-
-def _list_patterns(files: _Path | Sequence[_Path]) -> list[str]:
-    patterns = [files] if isinstance(files, str | os.PathLike) else files
-    return [os.fspath(pattern) for pattern in patterns]
-
-
-def _convert_history(history: pd.DataFrame, errors: list[GenlockError]) -> dict[str, pa.Array]:
-    """Only the command knows which columns it reads.
-
-    So a column that cannot be converted becomes a struct, which no type accepts, with the index of
-    its error in ``errors``.
-    """
-    arrays: dict[str, pa.Array] = {}
-    for name in history:
-        try:
-            arrays |= convert_columns(history, [name])
-        except GenlockError as error:
-            arrays[str(name)] = pa.repeat({_PLACEHOLDER_FIELD: len(errors)}, len(history))
-            errors.append(error)
-    return arrays
-
-
-def _find_checkout() -> Path | None:
-    """Returns the checkout that this package is imported from, or that pip installed it from."""
-    project = Path(__file__).parents[2]
-    if not (project / "pyproject.toml").is_file():
-        try:
-            origin = metadata.distribution("genlock").read_text("direct_url.json")
-        except metadata.PackageNotFoundError:
-            return None
-        if origin is None or "dir_info" not in json.loads(origin):
-            return None
-        project = Path(unquote(urlsplit(json.loads(origin)["url"]).path))
-    return project.parent
-
-
-def _find_command() -> str:
-    name = os.environ.get("GENLOCK_COMMAND") or "genlock"
-    command = shutil.which(name)
-    if command is None and name == "genlock" and (checkout := _find_checkout()):
-        command = shutil.which(str(checkout / name))
-    if command is None:
-        raise GenlockError(
-            "NOT_FOUND",
-            f"command {name} was not found; put genlock on PATH, or set GENLOCK_COMMAND",
-        )
-    return command
-
-
-def _run_command(arguments: list[str], directory: Path) -> None:
-    process = subprocess.run(
-        [_find_command(), "training-set", "--json", *arguments], capture_output=True, text=True
-    )
-    if process.returncode != 0:
-        try:
-            error = json.loads(process.stdout)["error"]
-        except ValueError:
-            code = "INVALID_ARGUMENT" if process.returncode == _USAGE_EXIT_CODE else "INTERNAL"
-            error = {"code": code, "message": process.stderr.strip()}
-        raise GenlockError(error["code"], error["message"].replace(f"{directory}{os.sep}", ""))
-    for line in process.stderr.splitlines():
-        if line.startswith("warning: "):
-            warnings.warn(line.removeprefix("warning: "), stacklevel=3)

@@ -25,9 +25,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -193,6 +195,21 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     @Override
     public SourceGeneration getSource() {
       return target.getSource();
+    }
+
+    @Override
+    public @Nullable SourceGeneration findFedSource() {
+      return target.findFedSource();
+    }
+
+    @Override
+    public void scanRows(SourceGeneration source, Predicate<byte[]> consumer) {
+      target.scanRows(source, consumer);
+    }
+
+    @Override
+    public void previewRequest(AdminRequest<?> request) {
+      target.previewRequest(request);
     }
 
     @Override

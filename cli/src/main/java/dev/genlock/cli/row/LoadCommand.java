@@ -4,11 +4,13 @@ import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.TextTable;
 import dev.genlock.cli.command.TimeArguments;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.load.ColumnComparison;
 import dev.genlock.ingest.load.LoadMode;
 import dev.genlock.ingest.load.LoadProgress;
 import dev.genlock.ingest.load.LoadRequest;
@@ -65,6 +67,19 @@ public final class LoadCommand implements Callable<Integer> {
       description =
           "Refuse a replace that would delete more than F of the fresh rows. Default: 0.5.")
   private @Nullable Double maxDeleteFraction;
+
+  @Option(
+      names = "--max-null-fraction",
+      paramLabel = "F",
+      description =
+          "Refuse the load if more than F of a column is null. Default: refuse a replace in which a column that had values has none.")
+  private @Nullable Double maxNullFraction;
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "Check the files and the memory, compare the values with the served ones, and write nothing.")
+  private boolean dryRun;
 
   @Option(
       names = "--expect-rows",
@@ -140,7 +155,9 @@ public final class LoadCommand implements Callable<Integer> {
         maxDeleteFraction,
         createdTimeColumn,
         fileOptions.toFileOptions(),
-        TimeArguments.parseCompleteSince(completeSince));
+        TimeArguments.parseCompleteSince(completeSince),
+        maxNullFraction,
+        dryRun);
   }
 
   private int loadSource(ConcurrentLoads.Load load) {
@@ -177,7 +194,11 @@ public final class LoadCommand implements Callable<Integer> {
     output.printResult(
         Map.of("loads", outcomes),
         () ->
-            "Loaded %d of %s.".formatted(loadedCount, Output.formatCount(loads.size(), "source")));
+            "%s %d of %s."
+                .formatted(
+                    dryRun ? "Would load" : "Loaded",
+                    loadedCount,
+                    Output.formatCount(loads.size(), "source")));
     return exitCode;
   }
 
@@ -193,22 +214,39 @@ public final class LoadCommand implements Callable<Integer> {
   private String formatResult(GenerationName generation, LoadResult result) {
     StringBuilder text =
         new StringBuilder(
-            "Loaded %s from %s into %s, and sealed the load.%n"
+            (dryRun
+                    ? "Would load %s from %s into %s. Nothing was changed.%n"
+                    : "Loaded %s from %s into %s, and sealed the load.%n")
                 .formatted(
                     Output.formatCount(result.rowCount(), "row"),
                     Output.formatCount(result.fileCount(), "file"),
                     generation));
-    if (mode == LoadMode.REPLACE) {
+    if (mode == LoadMode.REPLACE && !dryRun) {
       text.append(
           "Data version %d is served. Deleted %s that the files lack.%n"
               .formatted(
                   result.dataVersion(),
                   Output.formatCount(result.deletedRowCount(), "stored row")));
     }
+    if ((dryRun || mode == LoadMode.REPLACE) && !result.columns().isEmpty()) {
+      text.append(formatColumns(result.columns()));
+    }
     if (!result.ignoredColumns().isEmpty()) {
       text.append("Ignored the columns that the source does not declare: ");
       text.append(String.join(", ", result.ignoredColumns()).replaceAll("\\p{Cntrl}", " "));
     }
     return text.toString();
+  }
+
+  private static String formatColumns(List<ColumnComparison> columns) {
+    TextTable table = new TextTable("COLUMN", "MEASURE", "LOADED", "SERVED");
+    for (ColumnComparison column : columns) {
+      table.addRow(
+          column.name(),
+          column.measure(),
+          column.loaded().formatText(),
+          column.served() == null ? null : column.served().formatText());
+    }
+    return table.toString();
   }
 }

@@ -15,8 +15,11 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +88,21 @@ public final class BulkClient {
    * failover or reshard it falls, and the rows of the other blocks are passed again.
    */
   public void scanNumberedBlocks(int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer) {
+    scanBlocks(keyspaceId, tableId, consumer, () -> true);
+  }
+
+  /** As {@link #scan}, until {@code consumer} returns false. */
+  public void scanWhile(int keyspaceId, int tableId, Predicate<byte[]> consumer) {
+    AtomicBoolean continues = new AtomicBoolean(true);
+    scanBlocks(
+        keyspaceId,
+        tableId,
+        (block, index) -> continues.set(continues.get() && consumer.test(block)),
+        continues::get);
+  }
+
+  private void scanBlocks(
+      int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer, BooleanSupplier continues) {
     TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId, SCAN_GROUP_SIZE);
     TableScan.Pages pages = context.await(scan::fetchNextPages);
     while (true) {
@@ -94,7 +112,7 @@ public final class BulkClient {
       for (byte[] block : pages.blocks().isEmpty() ? List.of(new byte[0]) : pages.blocks()) {
         consumer.accept(block, index++);
       }
-      if (next == null) {
+      if (next == null || !continues.getAsBoolean()) {
         return;
       }
       pages = context.await(() -> next);

@@ -122,7 +122,7 @@ class RoleMatrixTest {
   private static final String ADMIN_TABLE =
       """
       ANY GetNodes
-      MONITOR GetStatus GetHistory GetKeyspaces GetErasure GetErasures GetView Diff
+      MONITOR GetStatus GetHistory GetKeyspaces GetErasure GetErasures GetView Diff ListFeatures
       PLAN Plan
       APPLY Apply
       OWN StopView BackfillView RetireView RetireSource
@@ -151,6 +151,7 @@ class RoleMatrixTest {
       MONITOR GET /v1/latency
       MONITOR GET /v1/status
       MONITOR GET /v1/history
+      MONITOR GET /v1/features
       MONITOR GET /v1/keyspaces
       MONITOR GET /v1/diff?left=orders@1&right=orders@1
       MONITOR GET /v1/erasures

@@ -12,8 +12,10 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
+import dev.genlock.protocol.admin.SourceReply;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A source generation in a cluster, reached through a client that the caller owns. */
@@ -47,6 +49,42 @@ public final class ClusterLoadTarget implements LoadTarget {
     client.callAdmin(
         new AdminRequest.BeginLoad(
             source.definition().name(), source.number(), keyCount, byteCount, sampleRows));
+  }
+
+  @Override
+  public @Nullable SourceGeneration findFedSource() {
+    if (source.projectionIds().isEmpty()) {
+      return null;
+    }
+    String name = Names.removeGroupingSuffix(source.definition().name());
+    for (int number :
+        client
+            .callAdmin(new AdminRequest.GetSource(name, source.number()))
+            .allGenerations()
+            .reversed()) {
+      SourceReply older =
+          number < source.number()
+              ? client.callAdmin(new AdminRequest.GetSource(name, number))
+              : null;
+      if (older != null && !older.retired()) {
+        SourceGeneration fed =
+            client.openWriter(name, number, older.definition().revision()).getSource();
+        if (source.projectionIds().contains(fed.id())) {
+          return fed;
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void scanRows(SourceGeneration scanned, Predicate<byte[]> consumer) {
+    client.getBulkClient().scanWhile(scanned.keyspaceId(), scanned.id(), consumer);
+  }
+
+  @Override
+  public void previewRequest(AdminRequest<?> request) {
+    client.callAdmin(request, options.withDryRun(true));
   }
 
   @Override

@@ -21,8 +21,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one load: validates every row, writes them, and seals. A replace writes a data version of
- * its own, and writes commute, so a load that fails can simply be run again.
+ * Runs one load: validates every row, compares the values with the served ones, writes them, and
+ * seals. A replace writes a data version of its own, and writes commute, so a load that fails can
+ * simply be run again.
  */
 public final class FileLoader {
 
@@ -34,6 +35,7 @@ public final class FileLoader {
   private final long loadTimeMicros;
   private final LoadInput input;
   private final List<String> warnings = new ArrayList<>();
+  private List<ColumnComparison> columns = List.of();
 
   private FileLoader(
       DuckDatabase database, LoadTarget target, LoadRequest request, LoadProgress progress) {
@@ -68,7 +70,26 @@ public final class FileLoader {
     }
     RowStatistics validated = validateRows();
     checkCompleteSince(validated);
+    ValueCheck.Result values = ValueCheck.checkValues(target, request, input.getProfiles());
+    columns = values.columns();
+    warnings.addAll(values.warnings());
+    if (request.dryRun()) {
+      return previewLoad(validated);
+    }
     return request.mode() == LoadMode.REPLACE ? replaceRows(validated) : mergeRows(validated);
+  }
+
+  private LoadResult previewLoad(RowStatistics validated) {
+    target.previewRequest(
+        request.mode() == LoadMode.REPLACE
+            ? createReplaceRequest(validated)
+            : new AdminRequest.BeginLoad(
+                source.definition().name(),
+                source.number(),
+                validated.estimateKeyCount(),
+                validated.estimateByteCount(),
+                validated.getSampleRows()));
+    return createResult(new WriteResult(validated.getRowCount(), 0, 0), 0, null, 0);
   }
 
   private LoadResult mergeRows(RowStatistics validated) {
@@ -99,9 +120,8 @@ public final class FileLoader {
     return createResult(written, 0, null, seal.epoch());
   }
 
-  private LoadResult replaceRows(RowStatistics validated) {
-    AdminRequest.BeginReplace begin =
-        new AdminRequest.BeginReplace(
+  private AdminRequest.BeginReplace createReplaceRequest(RowStatistics validated) {
+    return new AdminRequest.BeginReplace(
             source.definition().name(),
             source.number(),
             request.asOf(),
@@ -109,12 +129,13 @@ public final class FileLoader {
             validated.estimateKeyCount(),
             validated.estimateByteCount(),
             request.maxDeleteFraction(),
-            input.listFileNames());
-    try (LoadTarget.StagedVersion version =
-        target.beginReplace(
-            begin
-                .withSampleRows(validated.getSampleRows())
-                .withCompleteSince(findSnapshotStart(validated)))) {
+            input.listFileNames())
+        .withSampleRows(validated.getSampleRows())
+        .withCompleteSince(findSnapshotStart(validated));
+  }
+
+  private LoadResult replaceRows(RowStatistics validated) {
+    try (LoadTarget.StagedVersion version = target.beginReplace(createReplaceRequest(validated))) {
       WriteResult written =
           writeRows(
               validated, version::writeBlock, "the load is not sealed, and none of it is served");
@@ -161,7 +182,8 @@ public final class FileLoader {
         dataVersion,
         input.getIgnoredColumns(),
         epoch,
-        List.copyOf(warnings));
+        List.copyOf(warnings),
+        columns);
   }
 
   private static @Nullable Instant findNewestEventTime(RowStatistics rows) {

@@ -28,12 +28,14 @@ final class LoadInput implements AutoCloseable {
   private final TiedRows tiedRows;
   private final List<String> fileVersions;
   private final BlockSpool spool = new BlockSpool();
+  private final ColumnProfiles profiles;
   private final RowStatistics validated = new RowStatistics();
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
 
   LoadInput(
       DuckDatabase database, SourceGeneration source, LoadRequest request, long loadTimeMicros) {
     this.source = source;
+    profiles = new ColumnProfiles(source.definition());
     this.loadTimeMicros = loadTimeMicros;
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     files = DataFiles.findFiles(request.patterns());
@@ -50,6 +52,7 @@ final class LoadInput implements AutoCloseable {
       encodeRows(
           (block, firstPosition) -> {
             validated.addBlock(block);
+            profiles.addBlock(block.getBuffer(), block.size());
             filter.addRows(block);
             spool.addBlock(block, firstPosition);
             progress.onRowsProcessed(block.getRowCount());
@@ -84,6 +87,10 @@ final class LoadInput implements AutoCloseable {
   /** Returns how many of the validated rows {@link #readBlocks} omits. */
   long getTiedRowCount() {
     return tiedRows.getRowCount();
+  }
+
+  ColumnProfiles getProfiles() {
+    return profiles;
   }
 
   List<String> listFileNames() {

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.FileOptions;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param createdTimeColumn the column that orders rows with equal event times, or null for {@code
  *     _created_time} where a file has it
  * @param completeSince from when the files hold every event of an event source, or null
+ * @param maxNullFraction the highest share of nulls in any column. With null, a replace refuses
+ *     only a column without values in which the served rows have some.
+ * @param dryRun true to check the files, their values and the memory, and write nothing
  */
 public record LoadRequest(
     List<String> patterns,
@@ -24,7 +28,38 @@ public record LoadRequest(
     @Nullable Double maxDeleteFraction,
     @Nullable String createdTimeColumn,
     FileOptions fileOptions,
-    @Nullable Instant completeSince) {
+    @Nullable Instant completeSince,
+    @Nullable Double maxNullFraction,
+    boolean dryRun) {
+  public LoadRequest {
+    if (maxNullFraction != null && !(maxNullFraction >= 0 && maxNullFraction <= 1)) {
+      throw GenlockException.invalidArgument(
+          "--max-null-fraction is " + maxNullFraction + "; expected 0 to 1");
+    }
+  }
+
+  public LoadRequest(
+      List<String> patterns,
+      LoadMode mode,
+      @Nullable Long expectedRowCount,
+      @Nullable Instant asOf,
+      @Nullable Double maxDeleteFraction,
+      @Nullable String createdTimeColumn,
+      FileOptions fileOptions,
+      @Nullable Instant completeSince) {
+    this(
+        patterns,
+        mode,
+        expectedRowCount,
+        asOf,
+        maxDeleteFraction,
+        createdTimeColumn,
+        fileOptions,
+        completeSince,
+        null,
+        false);
+  }
+
   public LoadRequest(
       List<String> patterns,
       LoadMode mode,

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sealed load.
+ * A sealed load, or a dry run. That has epoch 0, and counts no superseded or deleted rows.
  *
  * @param rowCount the rows in the files, including those that a newer row of their key supersedes
  * @param supersededRowCount see {@link dev.genlock.client.WriteResult}
@@ -20,4 +20,5 @@ public record LoadResult(
     @Nullable Integer dataVersion,
     List<String> ignoredColumns,
     long epoch,
-    List<String> warnings) {}
+    List<String> warnings,
+    List<ColumnComparison> columns) {}

@@ -6,6 +6,8 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The source generation that a load writes to. Thread-safe. */
 public interface LoadTarget {
@@ -15,6 +17,17 @@ public interface LoadTarget {
 
   /** Throws unless {@code keyCount} rows of {@code byteCount} bytes in all fit in memory. */
   void checkCapacity(long keyCount, long byteCount, byte[] sampleRows);
+
+  /** Returns the newest older generation that a write changes too, or null. */
+  @Nullable SourceGeneration findFedSource();
+
+  /**
+   * Passes the served rows of {@code source} to {@code consumer} in blocks, while it returns true.
+   */
+  void scanRows(SourceGeneration source, Predicate<byte[]> consumer);
+
+  /** Throws if {@code request}, which begins a load, would be refused. It changes nothing. */
+  void previewRequest(AdminRequest<?> request);
 
   /** Completes when every row of the block is saved. */
   CompletableFuture<WriteResult> writeBlock(byte[] rowBlock);

@@ -11,6 +11,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowPosition;
@@ -26,7 +27,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each key's newest row, as the store does. Its source has {@code id} and {@code time}. */
 final class MemoryLoadTarget implements LoadTarget {
@@ -43,6 +46,9 @@ final class MemoryLoadTarget implements LoadTarget {
 
   final List<byte[]> blocks = new ArrayList<>();
 
+  final List<AdminRequest<?>> previews = new ArrayList<>();
+  @Nullable MemoryLoadTarget fedTarget;
+  int scannedRowCount;
   int remainingWriteCount = Integer.MAX_VALUE;
   Runnable onCapacityCheck = () -> {};
   long estimatedKeyCount;
@@ -166,6 +172,37 @@ final class MemoryLoadTarget implements LoadTarget {
         stagedCalls.add("close");
       }
     };
+  }
+
+  @Override
+  public @Nullable SourceGeneration findFedSource() {
+    return fedTarget == null ? null : fedTarget.getSource();
+  }
+
+  /** Passes one row at a time, in the order of the keys. */
+  @Override
+  public void scanRows(SourceGeneration source, Predicate<byte[]> consumer) {
+    for (Map.Entry<byte[], byte[]> row :
+        (source.equals(getSource()) ? this : fedTarget).rows.entrySet()) {
+      RowBlockWriter block = new RowBlockWriter(0);
+      block.append(
+          source.id(),
+          row.getKey(),
+          0,
+          row.getKey().length,
+          row.getValue(),
+          0,
+          row.getValue().length);
+      scannedRowCount++;
+      if (!consumer.test(block.toByteArray())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void previewRequest(AdminRequest<?> request) {
+    previews.add(request);
   }
 
   @Override

@@ -1,0 +1,129 @@
+package dev.genlock.ingest.load;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.ingest.load.ColumnProfiles.Profile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the columns of a load with the served rows, before anything is written. */
+final class ValueCheck {
+  /** A scan follows the keys' hashes, so its first rows are a uniform sample. */
+  private static final int SAMPLE_ROW_COUNT = 4096;
+
+  /** The comparison of each column, and a warning for each that differs much. */
+  record Result(List<ColumnComparison> columns, List<String> warnings) {}
+
+  private ValueCheck() {}
+
+  /** Throws CONFLICT if a column has more nulls than {@code request} permits. */
+  static Result checkValues(LoadTarget target, LoadRequest request, ColumnProfiles loadedColumns) {
+    Map<String, Profile> loaded = loadedColumns.getProfiles();
+    if (loadedColumns.getRowCount() == 0) {
+      return new Result(List.of(), List.of());
+    }
+    Double maxNullFraction = request.maxNullFraction();
+    if (maxNullFraction != null) {
+      checkNullFractions(loaded, maxNullFraction);
+    }
+    List<String> emptyNames =
+        maxNullFraction == null && request.mode() == LoadMode.REPLACE
+            ? loaded.keySet().stream().filter(loadedColumns::lacksValues).toList()
+            : List.of();
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    Map<String, Profile> served = profileServedRows(target, emptyNames, result.warnings);
+    checkEmptiedColumns(emptyNames, served);
+    loaded.forEach((name, profile) -> compareColumn(name, profile, served.get(name), result));
+    return result;
+  }
+
+  private static void checkNullFractions(Map<String, Profile> loaded, double maxNullFraction) {
+    List<String> excesses = new ArrayList<>();
+    loaded.forEach(
+        (name, profile) -> {
+          if (profile.toDistribution().computeNullFraction() > maxNullFraction) {
+            excesses.add(
+                "column %s is null in %d of %d rows"
+                    .formatted(name, profile.nullCount(), profile.rowCount()));
+          }
+        });
+    if (!excesses.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the load changed nothing, because %s, and --max-null-fraction is %s"
+              .formatted(String.join(", ", excesses), maxNullFraction));
+    }
+  }
+
+  private static void checkEmptiedColumns(List<String> emptyNames, Map<String, Profile> served) {
+    List<String> names =
+        emptyNames.stream()
+            .filter(name -> served.containsKey(name) && served.get(name).hasValues())
+            .toList();
+    if (!names.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the load changed nothing, because the files have only nulls in %s %s, where the served rows have values; pass --max-null-fraction 1 if that is intended"
+              .formatted(names.size() == 1 ? "column" : "columns", String.join(", ", names)));
+    }
+  }
+
+  /**
+   * Profiles the source generation, or if that is empty the newest older one that the load writes
+   * to as well. Only a whole scan shows that a column of {@code emptyNames} has no served value
+   * either.
+   */
+  private static Map<String, Profile> profileServedRows(
+      LoadTarget target, List<String> emptyNames, List<String> warnings) {
+    ColumnProfiles served = profileGeneration(target, target.getSource(), emptyNames);
+    if (served.getRowCount() == 0) {
+      try {
+        SourceGeneration fed = target.findFedSource();
+        served = fed == null ? served : profileGeneration(target, fed, emptyNames);
+      } catch (GenlockException e) {
+        if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+          throw e;
+        }
+        warnings.add(
+            "the values are not compared with those of the older generation: " + e.getMessage());
+      }
+    }
+    return served.getRowCount() == 0 ? Map.of() : served.getProfiles();
+  }
+
+  private static ColumnProfiles profileGeneration(
+      LoadTarget target, SourceGeneration source, List<String> emptyNames) {
+    ColumnProfiles profiles = new ColumnProfiles(source.definition());
+    target.scanRows(
+        source,
+        block -> {
+          profiles.addBlock(block, block.length);
+          return profiles.getRowCount() < SAMPLE_ROW_COUNT
+              || emptyNames.stream().anyMatch(profiles::lacksValues);
+        });
+    return profiles;
+  }
+
+  private static void compareColumn(
+      String name, Profile loaded, @Nullable Profile served, Result result) {
+    result.columns.add(
+        new ColumnComparison(
+            name,
+            loaded.measure().label,
+            loaded.toDistribution(),
+            served == null ? null : served.toDistribution()));
+    String shift = served == null ? null : DistributionShift.findShift(loaded, served);
+    if (served != null && shift != null) {
+      result.warnings.add(
+          "column %s %s (loaded: %s; served: %s)"
+              .formatted(
+                  name,
+                  shift,
+                  loaded.toDistribution().formatText(),
+                  served.toDistribution().formatText()));
+    }
+  }
+}
