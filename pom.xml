@@ -30,6 +30,7 @@
     <module>store</module>
     <module>gateway</module>
     <module>ingest</module>
+    <module>history</module>
     <module>training</module>
     <module>launcher</module>
     <module>cli</module>
@@ -175,6 +176,16 @@
         <groupId>dev.genlock</groupId>
         <artifactId>genlock-ingest</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.genlock</groupId>
+        <artifactId>genlock-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
       </dependency>
       <dependency>
         <groupId>dev.genlock</groupId>

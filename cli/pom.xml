@@ -14,7 +14,7 @@
   <description>The genlock command.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-registry,*:genlock-store,*:genlock-gateway,*:genlock-ingest,*:genlock-training,*:genlock-launcher</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-registry,*:genlock-store,*:genlock-gateway,*:genlock-ingest,*:genlock-history,*:genlock-training,*:genlock-launcher</allowed.modules>
   </properties>
 
   <dependencies>

@@ -14,7 +14,7 @@
   <description>Point-in-time training sets.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-ingest</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-ingest,*:genlock-history</allowed.modules>
   </properties>
 
   <dependencies>
@@ -25,6 +25,10 @@
     <dependency>
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-ingest</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-history</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.genlock</groupId>

@@ -25,8 +25,9 @@ _Path: TypeAlias = str | os.PathLike[str]
 def build_training_set(
     manifest: Manifest,
     entity_frame: pd.DataFrame,
-    sources: Mapping[str, _Path | Sequence[_Path] | pd.DataFrame],
+    sources: Mapping[str, _Path | Sequence[_Path] | pd.DataFrame] | None = None,
     *,
+    history: _Path | None = None,
     snapshots: Mapping[str, _Path | Sequence[_Path]] | None = None,
     corrections: Mapping[str, _Path | Sequence[_Path]] | None = None,
     time_column: str = "event_time",
@@ -46,6 +47,8 @@ def build_training_set(
             ``time_column``.
         sources: The history of each source generation, such as ``restaurant_stats@1``: a file,
             a directory, a glob, a list of these, or a DataFrame.
+        history: The directory or ``s3://`` location of a history node, for the sources that have
+            no files. A label that it does not cover is INCOMPLETE.
         snapshots: By source generation, the file, directory or glob of each replace load. A key
             such as ``restaurant_stats@1@2027-01-07T00:00:00Z`` also states the as-of time.
         corrections: By source generation, the files of the rows that were written with
@@ -81,12 +84,13 @@ def build_training_set(
             f"--time-column={time_column}",
         ]
         column_errors: list[GenlockError] = []
-        for index, (source, history) in enumerate(sources.items()):
-            if isinstance(history, pd.DataFrame):
+        for index, (source, rows) in enumerate((sources or {}).items()):
+            if isinstance(rows, pd.DataFrame):
                 path = directory / f"sources.{index}"
-                pq.write_table(pa.table(convert_frame(history, column_errors)), path)
-                history = path
-            arguments += [f"--source={source}={pattern}" for pattern in list_patterns(history)]
+                pq.write_table(pa.table(convert_frame(rows, column_errors)), path)
+                rows = path
+            arguments += [f"--source={source}={pattern}" for pattern in list_patterns(rows)]
+        arguments += [f"--history={os.fspath(history)}"] if history is not None else []
         for source, files in (snapshots or {}).items():
             arguments += [f"--snapshot={source}={pattern}" for pattern in list_patterns(files)]
         for source, files in (corrections or {}).items():

@@ -2,6 +2,7 @@ package dev.genlock.client;
 
 import dev.genlock.client.admin.AdminClient;
 import dev.genlock.client.bulk.BulkClient;
+import dev.genlock.client.bulk.HistoryClient;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.client.read.ReadDispatcher;
@@ -337,6 +338,10 @@ public final class GenlockClient implements AutoCloseable {
 
   public BulkClient getBulkClient() {
     return bulk;
+  }
+
+  public HistoryClient getHistoryClient() {
+    return new HistoryClient(engine.topology, engine.subscription, engine.retrier);
   }
 
   /** Returns the calls that replace and roll back the data of source generations. */

@@ -1,5 +1,6 @@
 package dev.genlock.cli.cluster;
 
+import dev.genlock.cli.command.ByteSizes;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.PreviousReleaseOption;
 import dev.genlock.cli.command.TextTable;
@@ -81,6 +82,21 @@ public final class ClusterCommand {
         description = "Use TLS and tokens, with credentials created in DIR/credentials.")
     @Nullable Boolean secure;
 
+    @Option(
+        names = "--history",
+        paramLabel = "LOCATION",
+        description =
+            "Also run a history node, which writes to this directory or s3://BUCKET/PATH.")
+    @Nullable String historyLocation;
+
+    @Option(
+        names = "--memory",
+        paramLabel = "SIZE",
+        converter = ByteSizes.class,
+        description =
+            "The memory of all nodes together, such as 4g. Default: 60%% of the machine's.")
+    @Nullable Long memoryBytes;
+
     ClusterOptions resolve(Optional<ClusterOptions> existing) {
       ClusterOptions defaults = existing.orElse(ClusterOptions.DEFAULT);
       if (basePort != null && basePort != 0) {
@@ -95,7 +111,11 @@ public final class ClusterCommand {
           Objects.requireNonNullElse(jvmOptions, defaults.jvmOptions()),
           defaults.cpusByRole(),
           Objects.requireNonNullElse(secure, defaults.secure()),
-          null);
+          null,
+          memoryBytes == null ? defaults.memoryBytes() : memoryBytes,
+          historyLocation == null
+              ? defaults.historyLocation()
+              : HistoryServer.parseLocation(historyLocation).toString());
     }
 
     private static int resolveCount(

@@ -7,6 +7,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.gateway.GatewayServer;
 import dev.genlock.gateway.GatewaySettings;
+import dev.genlock.history.node.HistoryNode;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.launcher.cluster.NodeResources;
@@ -72,13 +73,16 @@ public final class ServerCommand implements Callable<Integer> {
           case STORE -> startStore();
           case GATEWAY -> startGateway();
           case INGEST -> startIngester();
+          case HISTORY -> startHistory();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "genlock-shutdown"));
     LoggerFactory.getLogger(ServerCommand.class)
         .info(
             "Started the {} node on {} with pid {}",
             options.role,
-            options.role == NodeRole.INGEST ? options.getMetricsAddress() : options.getAddress(),
+            options.role == NodeRole.INGEST || options.role == NodeRole.HISTORY
+                ? options.getMetricsAddress()
+                : options.getAddress(),
             ProcessHandle.current().pid());
     node.termination().join();
     return ExitCodes.SUCCESS;
@@ -146,6 +150,16 @@ public final class ServerCommand implements Callable<Integer> {
                 requireOption(options.storeAddresses, "--stores"),
                 credentials));
     return new RunningNode(server::close, new CompletableFuture<>());
+  }
+
+  private RunningNode startHistory() {
+    HistoryNode node =
+        HistoryServer.start(
+            options.getMetricsAddress(),
+            requireOption(options.storeAddresses, "--stores"),
+            requireOption(options.output, "--output"),
+            credentials);
+    return new RunningNode(node::close, node.getTermination());
   }
 
   private RunningNode startIngester() {

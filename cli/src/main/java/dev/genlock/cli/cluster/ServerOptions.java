@@ -55,7 +55,7 @@ final class ServerOptions {
   @Option(
       names = "--port",
       paramLabel = "PORT",
-      description = "Default: gateway 7700, registry 7710, store 7750, ingest 7900.")
+      description = "Default: gateway 7700, registry 7710, history 7740, store 7750, ingest 7900.")
   @Nullable Integer port;
 
   @Option(
@@ -67,8 +67,7 @@ final class ServerOptions {
   @Option(
       names = "--metrics-port",
       paramLabel = "PORT",
-      description =
-          "Registry, store, ingest: the port for /metrics and /health. Default: --port + 2.")
+      description = "All but the gateway: the port for /metrics and /health. Default: --port + 2.")
   @Nullable Integer metricsPort;
 
   @Option(
@@ -98,7 +97,7 @@ final class ServerOptions {
       paramLabel = "HOST:PORT",
       split = ",",
       converter = AddressConverter.class,
-      description = "Gateway, ingest: some store nodes, from which it learns the others.")
+      description = "Gateway, ingest, history: some store nodes, from which it learns the others.")
   @Nullable List<Address> storeAddresses;
 
   @Option(
@@ -168,6 +167,12 @@ final class ServerOptions {
       description =
           "Registry: the replicas of each shard, 1, 3 or 5; fixed at the cluster's creation. Default: ${DEFAULT-VALUE}.")
   int replicationFactor = RegistryNodeSettings.DEFAULT_REPLICATION_FACTOR;
+
+  @Option(
+      names = "--output",
+      paramLabel = "LOCATION",
+      description = "History: the directory or s3://BUCKET/PATH for its files.")
+  @Nullable String output;
 
   @Mixin IngestOptions ingest = new IngestOptions();
 

@@ -42,7 +42,7 @@ public final class EraseCommand extends ChangeCommand {
   @Option(
       names = "--wait",
       description =
-          "Wait until no store node's directory holds the rows. A node that is down must rejoin or be removed.")
+          "Wait until no file of a store node or the history holds the rows. A node that is down must rejoin or be removed.")
   private boolean wait;
 
   private final Map<String, List<String>> keys = new TreeMap<>();

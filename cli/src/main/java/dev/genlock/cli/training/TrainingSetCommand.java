@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,6 +68,12 @@ public final class TrainingSetCommand implements Callable<Integer> {
       paramLabel = "SOURCE@N=LOCATION",
       description = "A source's history: a file, a directory or a glob. May be repeated.")
   private List<String> sources = new ArrayList<>();
+
+  @Option(
+      names = "--history",
+      paramLabel = "LOCATION",
+      description = "The output of a history node, for every source that has no files here.")
+  private @Nullable String historyLocation;
 
   @Option(
       names = "--snapshot",
@@ -120,6 +127,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
                 entityPattern,
                 timeColumn,
                 parseHistories(),
+                historyLocation == null ? null : DataLocation.parse(historyLocation),
                 fileOptions.toFileOptions(),
                 DataLocation.parse(outputFile),
                 manifestCopy));

@@ -109,12 +109,17 @@ public final class DerivedColumns {
   public static byte[] removeColumns(RowBlockWriter block) {
     RowBlockWriter result = new RowBlockWriter(block.size());
     for (RowBlockReader row = block.createReader(); row.next(); ) {
-      int length = getSourceLength(row.getBuffer(), row.getRowOffset(), row.getRowLength());
-      result.append(row.getTableId(), row, row.getBuffer(), row.getRowOffset(), length);
-      result.getBuffer()[result.size() - length + RowHeader.FLAGS_OFFSET] &=
-          (byte) ~RowHeader.DERIVED_FLAG;
+      appendSourceRow(row, result);
     }
     return result.toByteArray();
+  }
+
+  /** Appends the key and row at the position of {@code row}, without its derived columns. */
+  public static void appendSourceRow(RowBlockReader row, RowBlockWriter result) {
+    int length = getSourceLength(row.getBuffer(), row.getRowOffset(), row.getRowLength());
+    result.append(row.getTableId(), row, row.getBuffer(), row.getRowOffset(), length);
+    result.getBuffer()[result.size() - length + RowHeader.FLAGS_OFFSET] &=
+        (byte) ~RowHeader.DERIVED_FLAG;
   }
 
   private static int getCode(byte[] row, int position) {

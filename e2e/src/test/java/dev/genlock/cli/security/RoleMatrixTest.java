@@ -36,6 +36,7 @@ import dev.genlock.launcher.cluster.LocalCluster;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.protocol.security.ClientCredentials;
 import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
@@ -138,7 +139,8 @@ class RoleMatrixTest {
       ADMIN DeclareComplete CollectGarbage Erase ExportErasures ImportErasures DropErasures
       ADMIN ExportCatalog GetCatalogPart UploadCatalogPart BeginRestore FinishRestore
       ADMIN DrainNode RemoveNode RecoverShard UpgradeCluster ReshardKeyspace CancelReshard PinKeyspace
-      ADMIN ConfirmNodeStopped
+      ADMIN ConfirmNodeStopped ReportHistoryNode
+      MONITOR GetHistoryNode
       """;
 
   /** Access, method, route and body. {@code ?} stands for {@code ?dry_run=true}. */
@@ -329,6 +331,8 @@ class RoleMatrixTest {
         Access.WRITE, new ClientRequest.ReadPositions(view.sourceId(), 0, true, List.of(key)));
 
     addRow.accept(Access.ADMIN, new ClientRequest.ReadInputs(1, view.id(), key));
+    addRow.accept(Access.ADMIN, new ClientRequest.ReadChanges(1, -1, 0, false));
+    addRow.accept(Access.ADMIN, new ClientRequest.DescribeSources(0));
     addRow.accept(
         Access.MONITOR,
         new ClientRequest.Admin(
@@ -514,6 +518,7 @@ class RoleMatrixTest {
       case "Manifest" -> manifest;
       case "Rollout" -> new AdminRequest.Admit(Map.of("eta", manifest.id()), null);
       case "Pin" -> Keyspace.Pin.NONE;
+      case "HistoryNodeReply" -> new HistoryNodeReply("history", "https://127.0.0.1:1", 0);
       default -> null;
     };
   }

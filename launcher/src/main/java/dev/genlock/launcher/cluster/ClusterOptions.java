@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param secure whether nodes use TLS and tokens, from the cluster's credentials directory
  * @param tableMemoryBytes the limit of each store node's tables, or null for its share of the
  *     machine
+ * @param memoryBytes the limit of all nodes together, or null for 60% of the machine
+ * @param historyLocation the absolute output of the history node, or null for no such node
  */
 public record ClusterOptions(
     int basePort,
@@ -23,13 +25,15 @@ public record ClusterOptions(
     List<String> jvmOptions,
     Map<NodeRole, List<Integer>> cpusByRole,
     boolean secure,
-    @Nullable Long tableMemoryBytes) {
+    @Nullable Long tableMemoryBytes,
+    @Nullable Long memoryBytes,
+    @Nullable String historyLocation) {
   public static final int PORT_COUNT = 350;
   public static final int DEFAULT_BASE_PORT = 7700;
   public static final int MAX_STORE_NODE_COUNT = 100;
 
   public static final ClusterOptions DEFAULT =
-      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false, null);
+      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false, null, null, null);
 
   public ClusterOptions {
     checkRange("base port", basePort, 1024, 65536 - PORT_COUNT);
@@ -38,6 +42,15 @@ public record ClusterOptions(
           "registry node count must be 1, 3, 5 or 7, but is " + registryNodeCount);
     }
     checkRange("store node count", storeNodeCount, 1, MAX_STORE_NODE_COUNT);
+    int nodeCount = registryNodeCount + storeNodeCount + (historyLocation == null ? 1 : 2);
+    if (memoryBytes != null && memoryBytes < nodeCount * NodeResources.MIN_MEMORY_BYTES) {
+      throw GenlockException.invalidArgument(
+          "--memory is %d MiB, but %d nodes need at least %d MiB"
+              .formatted(
+                  memoryBytes >> 20,
+                  nodeCount,
+                  nodeCount * (NodeResources.MIN_MEMORY_BYTES >> 20)));
+    }
     jvmOptions = List.copyOf(jvmOptions);
     cpusByRole = Map.copyOf(cpusByRole);
   }
@@ -49,7 +62,15 @@ public record ClusterOptions(
 
   public ClusterOptions withBasePort(int port) {
     return new ClusterOptions(
-        port, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure, tableMemoryBytes);
+        port,
+        registryNodeCount,
+        storeNodeCount,
+        jvmOptions,
+        cpusByRole,
+        secure,
+        tableMemoryBytes,
+        memoryBytes,
+        historyLocation);
   }
 
   /** Selects a port range that is unused now. */
@@ -59,17 +80,41 @@ public record ClusterOptions(
 
   public ClusterOptions withRegistryNodeCount(int count) {
     return new ClusterOptions(
-        basePort, count, storeNodeCount, jvmOptions, cpusByRole, secure, tableMemoryBytes);
+        basePort,
+        count,
+        storeNodeCount,
+        jvmOptions,
+        cpusByRole,
+        secure,
+        tableMemoryBytes,
+        memoryBytes,
+        historyLocation);
   }
 
   public ClusterOptions withStoreNodeCount(int count) {
     return new ClusterOptions(
-        basePort, registryNodeCount, count, jvmOptions, cpusByRole, secure, tableMemoryBytes);
+        basePort,
+        registryNodeCount,
+        count,
+        jvmOptions,
+        cpusByRole,
+        secure,
+        tableMemoryBytes,
+        memoryBytes,
+        historyLocation);
   }
 
   public ClusterOptions withJvmOptions(List<String> options) {
     return new ClusterOptions(
-        basePort, registryNodeCount, storeNodeCount, options, cpusByRole, secure, tableMemoryBytes);
+        basePort,
+        registryNodeCount,
+        storeNodeCount,
+        options,
+        cpusByRole,
+        secure,
+        tableMemoryBytes,
+        memoryBytes,
+        historyLocation);
   }
 
   public ClusterOptions withSecure(boolean enabled) {
@@ -80,12 +125,35 @@ public record ClusterOptions(
         jvmOptions,
         cpusByRole,
         enabled,
-        tableMemoryBytes);
+        tableMemoryBytes,
+        memoryBytes,
+        historyLocation);
   }
 
   public ClusterOptions withTableMemoryBytes(long byteCount) {
     return new ClusterOptions(
-        basePort, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure, byteCount);
+        basePort,
+        registryNodeCount,
+        storeNodeCount,
+        jvmOptions,
+        cpusByRole,
+        secure,
+        byteCount,
+        memoryBytes,
+        historyLocation);
+  }
+
+  public ClusterOptions withHistoryLocation(@Nullable String location) {
+    return new ClusterOptions(
+        basePort,
+        registryNodeCount,
+        storeNodeCount,
+        jvmOptions,
+        cpusByRole,
+        secure,
+        tableMemoryBytes,
+        memoryBytes,
+        location);
   }
 
   /** Pins all nodes of {@code role} to {@code cpus}, which they share. Needs {@code taskset}. */
@@ -93,7 +161,15 @@ public record ClusterOptions(
     Map<NodeRole, List<Integer>> updated = new HashMap<>(cpusByRole);
     updated.put(role, List.copyOf(cpus));
     return new ClusterOptions(
-        basePort, registryNodeCount, storeNodeCount, jvmOptions, updated, secure, tableMemoryBytes);
+        basePort,
+        registryNodeCount,
+        storeNodeCount,
+        jvmOptions,
+        updated,
+        secure,
+        tableMemoryBytes,
+        memoryBytes,
+        historyLocation);
   }
 
   private static void checkRange(String name, int value, int minimum, int maximum) {

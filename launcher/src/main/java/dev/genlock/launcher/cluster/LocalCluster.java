@@ -344,6 +344,12 @@ public final class LocalCluster implements AutoCloseable {
           "the cluster in %s has base port %d, which cannot be changed to %d"
               .formatted(directory, existing.basePort(), options.basePort()));
     }
+    if (existing.historyLocation() != null
+        && !existing.historyLocation().equals(options.historyLocation())) {
+      throw GenlockException.invalidArgument(
+          "the cluster in %s has its history in %s, which cannot be changed to %s"
+              .formatted(directory, existing.historyLocation(), options.historyLocation()));
+    }
     if (options.secure() != existing.secure() && nodes.stream().anyMatch(LocalCluster::isRunning)) {
       throw GenlockException.invalidArgument(
           "the cluster in %s is running %s TLS; stop it before changing that"
@@ -494,6 +500,7 @@ public final class LocalCluster implements AutoCloseable {
             case REGISTRY -> options.registryNodeCount();
             case STORE -> options.storeNodeCount();
             case GATEWAY -> 1;
+            case HISTORY -> options.historyLocation() == null ? 0 : 1;
             case INGEST -> 0;
           };
       for (int number = 1; number <= nodeCount; number++) {

@@ -131,6 +131,9 @@ final class NodeLauncher {
                   + ClusterOptions.getReplicationFactor(listAddresses(NodeRole.STORE).size()));
       case STORE ->
           List.of(dataDirectory, registry, "--id=" + node.getId(), "--zone=" + node.getZone());
+      case HISTORY ->
+          List.of(
+              "--stores=" + joinAddresses(NodeRole.STORE), "--output=" + options.historyLocation());
       case GATEWAY, INGEST -> List.of("--stores=" + joinAddresses(NodeRole.STORE));
     };
   }

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The memory and processors that one node may use, and the JVM options that follow from them.
@@ -92,13 +93,15 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
    */
   static NodeResources computeShare(
       NodeRole role, ClusterOptions options, long usableMemoryBytes, int processorCount) {
-    long clusterBytes = usableMemoryBytes / 4 * 3;
+    long clusterBytes =
+        Objects.requireNonNullElse(options.memoryBytes(), usableMemoryBytes / 4 * 3);
     long smallNodeBytes = Math.clamp(clusterBytes / 16, MIN_MEMORY_BYTES, 2 * GIB);
     if (role != NodeRole.STORE) {
       int processorLimit = role == NodeRole.REGISTRY ? 2 : 4;
       return new NodeResources(role, smallNodeBytes, Math.min(processorCount, processorLimit));
     }
-    long allStoresBytes = clusterBytes - smallNodeBytes * (options.registryNodeCount() + 1);
+    int smallNodeCount = options.registryNodeCount() + (options.historyLocation() == null ? 1 : 2);
+    long allStoresBytes = clusterBytes - smallNodeBytes * smallNodeCount;
     boolean pinned = options.cpusByRole().containsKey(role);
     int storeProcessorCount = pinned ? processorCount : processorCount / 2;
     return new NodeResources(

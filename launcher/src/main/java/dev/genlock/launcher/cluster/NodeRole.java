@@ -7,6 +7,7 @@ public enum NodeRole {
   REGISTRY(10),
   STORE(50),
   GATEWAY(0),
+  HISTORY(40),
   /** Started by its operator for one topic; no part of a local cluster. */
   INGEST(200);
 

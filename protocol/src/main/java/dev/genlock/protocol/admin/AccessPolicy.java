@@ -41,6 +41,7 @@ public final class AccessPolicy {
         || request instanceof AdminRequest.GetKeyspaces
         || request instanceof AdminRequest.GetErasure
         || request instanceof AdminRequest.GetErasures
+        || request instanceof AdminRequest.GetHistoryNode
         || request instanceof AdminRequest.GetView
         || request instanceof AdminRequest.Diff) {
       principal.checkMonitor();

@@ -612,6 +612,22 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /**
+   * Registers the history node, after which erasures wait for it, or updates its state. It is
+   * refused while a node with another location is registered.
+   *
+   * @param problems what {@code status} should warn of
+   */
+  record ReportHistoryNode(HistoryNodeReply node, List<String> problems) implements Change {}
+
+  /** Fails with NOT_FOUND if the cluster has no history node. */
+  record GetHistoryNode() implements Query<HistoryNodeReply> {
+    @Override
+    public Class<HistoryNodeReply> getReplyType() {
+      return HistoryNodeReply.class;
+    }
+  }
+
   /** Returns the records of all erasures. */
   record ExportErasures() implements Query<ErasureRecords> {
     @Override

@@ -29,7 +29,7 @@ public record ErasureReply(
     RECORDED,
     /** No read returns its rows. */
     EXECUTED,
-    /** No directory of a store node holds its rows. */
+    /** No file of a store node or of the history node holds its rows. */
     PURGED
   }
 

@@ -7,9 +7,11 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.RowPosition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link ClientRequest}, or with request id 0 an unsolicited {@link Update}. */
@@ -135,6 +137,55 @@ public record ClientReply(long requestId, Body body) {
       long expiredBeforeMicros,
       long clusterTimeMicros)
       implements Body {}
+
+  /**
+   * The changes to the served rows of a shard, up to the log entry {@code lastIndex}.
+   *
+   * @param isContinuous false if the entries after the requested position are gone. There are no
+   *     {@code commits} then, and the tables must be scanned.
+   * @param isLast whether the shard has committed no later entry
+   * @param timeMicros the rows of later entries are served after this cluster time
+   * @param versionIds by source id, the served data version of each table that the shard has; empty
+   *     unless {@code isLast}, and the request needs them or the reply is not continuous
+   */
+  public record Changes(
+      long epoch,
+      long lastIndex,
+      long forcedRecoveryEpoch,
+      boolean isContinuous,
+      boolean isLast,
+      long timeMicros,
+      List<Commit> commits,
+      Map<Integer, Integer> versionIds)
+      implements Body {}
+
+  /**
+   * What one log entry changed.
+   *
+   * @param rows a row block without derived columns. It omits the removals of expiry and erasure.
+   * @param switchedSourceIds the sources whose data version was replaced after those rows
+   */
+  public record Commit(long timeMicros, byte[] rows, List<Integer> switchedSourceIds) {}
+
+  /**
+   * The sources of the node's image, and the watermarks of its lease.
+   *
+   * @param layout null if the epoch is not after the request's {@code knownEpoch}
+   */
+  public record Sources(
+      String clusterId,
+      long epoch,
+      long timeMicros,
+      List<Watermark> watermarks,
+      @Nullable SourceLayout layout)
+      implements Body {}
+
+  /** {@code erasureEpoch} is that of the newest erasure, or 0. */
+  public record SourceLayout(
+      List<Keyspace> keyspaces,
+      List<SourceGeneration> sources,
+      long erasureEpoch,
+      int erasureRecordCount) {}
 
   /** The registry's encoded reply. */
   @SuppressWarnings("ArrayRecordComponent")

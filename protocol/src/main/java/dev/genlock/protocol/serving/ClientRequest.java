@@ -38,7 +38,7 @@ public record ClientRequest(long requestId, Body body) {
           frame.length == 0 ? null : ClientFrames.decodeRequest(frame, 0, frame.length).body();
       if (body == null || !(body instanceof PrimaryRequest)) {
         throw GenlockException.invalidArgument(
-            "the frame of a Proxy must hold a Write, Scan, ReadInputs or ReadPositions");
+            "the frame of a Proxy must hold a request for a primary");
       }
       return body;
     }
@@ -200,6 +200,20 @@ public record ClientRequest(long requestId, Body body) {
       }
     }
   }
+
+  /**
+   * Asks the shard's primary for the {@link ClientReply.Changes} after a log position. It needs the
+   * admin role. While such requests arrive, the primary keeps its later entries in memory.
+   *
+   * @param afterIndex -1 asks only for the current position
+   * @param forcedRecoveryEpoch that of the reply which gave {@code afterIndex}
+   */
+  public record ReadChanges(
+      int shardId, long afterIndex, long forcedRecoveryEpoch, boolean needsVersionIds)
+      implements Body, PrimaryRequest {}
+
+  /** Asks for {@link ClientReply.Sources}. It needs the admin role. */
+  public record DescribeSources(long knownEpoch) implements Body {}
 
   /** Reports the reads since the last report. Answered by {@link ClientReply.Done}. */
   public record ReportReads(List<RouteReads> routes) implements Body {

@@ -37,6 +37,10 @@ public final class Watermarks {
     return index < 0 ? null : watermarks[index];
   }
 
+  public List<Watermark> listAll() {
+    return List.of(watermarks);
+  }
+
   /** Returns those of {@code grant}, unless it was overtaken by the grant of these. */
   Watermarks selectNewer(RegistryMessage.LeaseGrant grant) {
     boolean isNewer =

@@ -3,8 +3,11 @@ package dev.genlock.store.materialization;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.store.state.TableIds;
 import java.util.ArrayList;
@@ -58,6 +61,11 @@ record IndexedSource(
 
   int getId() {
     return generation.id();
+  }
+
+  /** See {@link ErasureIndex#findErasure}. */
+  @Nullable Erasure findErasure(ErasureIndex erasures, RowBlockReader row) {
+    return erasures.findErasure(generation.definition(), keyCodec, row);
   }
 
   GenerationName getName() {

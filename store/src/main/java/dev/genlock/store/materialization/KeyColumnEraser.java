@@ -1,17 +1,11 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.core.definition.EntityDefinition;
-import dev.genlock.core.definition.EventDefinition;
-import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
-import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowProjector;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +29,7 @@ final class KeyColumnEraser {
    * @param hasColumns whether the result needs the source's derived columns, which may read the ids
    */
   byte @Nullable [] eraseKeyColumns(IndexedSource source, RowBlockReader row, boolean hasColumns) {
-    BitSet erasedColumns = findErasedColumns(source, row);
+    BitSet erasedColumns = erasures.findErasedColumns(source.otherEntities(), source.layout(), row);
     if (erasedColumns == null) {
       return null;
     }
@@ -47,33 +41,6 @@ final class KeyColumnEraser {
             row.getRowLength(),
             erasedColumns);
     return hasColumns ? computeColumns(source, row, erased) : erased;
-  }
-
-  private @Nullable BitSet findErasedColumns(IndexedSource source, RowBlockReader row) {
-    EventDefinition events = source.generation().definition().events();
-    byte[] block = row.getBuffer();
-    int offset = row.getRowOffset();
-    if (events == null || erasures.isEmpty() || RowHeader.isTombstone(block, offset)) {
-      return null;
-    }
-    RowLayout layout = source.layout();
-    List<EntityDefinition> entities = source.otherEntities();
-    BitSet erasedColumns = null;
-    for (int index = 0; index < entities.size(); index++) {
-      int column = layout.getColumnCount() - entities.size() + index;
-      Erasure erasure =
-          layout.isNull(block, offset, column)
-              ? null
-              : erasures.findErasure(
-                  entities.get(index),
-                  RowHeader.getEventTimeMicros(block, offset),
-                  () -> Objects.requireNonNull(layout.getValue(block, offset, column)));
-      if (erasure != null && ErasureIndex.isErased(erasure, block, offset, row.getRowLength())) {
-        erasedColumns = erasedColumns == null ? new BitSet() : erasedColumns;
-        erasedColumns.set(column);
-      }
-    }
-    return erasedColumns;
   }
 
   private byte[] computeColumns(IndexedSource source, RowBlockReader key, byte[] row) {

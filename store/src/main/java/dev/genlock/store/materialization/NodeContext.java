@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.state.BatchLimits;

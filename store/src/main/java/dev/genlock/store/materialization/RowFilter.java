@@ -1,6 +1,7 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class RowFilter {
 
   /** Selects the key at the position of {@code key} for the other methods. */
   void selectKey(IndexedSource source, RowBlockReader key) {
-    erasure = erasures.findErasure(source, key);
+    erasure = source.findErasure(erasures, key);
   }
 
   /** Makes {@code row} refer to the row at {@code key}, without erased ids of other groupings. */

@@ -1,6 +1,7 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTrailer;
@@ -127,7 +128,8 @@ final class Sweeper {
     for (VersionScan scan : VersionScan.listAll(shard.state())) {
       IndexedSource source = node.generations.findSourceOfVersion(scan.getVersionId());
       if (source == null
-          || node.erasures.hasErasuresAfter(source, shard.state().getErasedEpoch())) {
+          || node.erasures.hasErasuresAfter(
+              source.generation().definition(), shard.state().getErasedEpoch())) {
         waitingErasureScans.add(scan);
       }
     }
@@ -176,7 +178,7 @@ final class Sweeper {
                 .generation()
                 .getRemovalFloorMicros(node.limitRemovalTime.applyAsLong(nowMicros));
     for (RowBlockReader row = page.createReader(); row.next(); ) {
-      Erasure erasure = isErasure ? node.erasures.findErasure(source, row) : null;
+      Erasure erasure = isErasure ? source.findErasure(node.erasures, row) : null;
       if (isRemoved(
           row.getBuffer(), row.getRowOffset(), row.getRowLength(), erasure, floorMicros)) {
         int bytesBefore = node.entry.getRowBytes();

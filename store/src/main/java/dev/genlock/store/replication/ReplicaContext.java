@@ -43,6 +43,9 @@ public final class ReplicaContext {
   /** The snapshots that this node's caches are fetching. */
   int fetchCount;
 
+  /** The size of the entries that {@link ChangeReader}s keep. */
+  long retainedChangeBytes;
+
   private final long firstId;
   private long nextId;
   private int transferCount;

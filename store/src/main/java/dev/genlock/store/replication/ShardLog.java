@@ -47,8 +47,8 @@ final class ShardLog {
   }
 
   /** {@code listener} receives each committed entry before it is applied. */
-  void setCommitListener(Consumer<LogEntry> listener) {
-    commitListener = listener;
+  void addCommitListener(Consumer<LogEntry> listener) {
+    commitListener = commitListener.andThen(listener);
   }
 
   ReplicaKind getKind() {

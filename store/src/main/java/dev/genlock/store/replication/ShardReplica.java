@@ -44,6 +44,7 @@ public final class ShardReplica {
   private final CommitPromises promises;
   private final EntryVisibility visibility;
   private final SnapshotDonor snapshotDonor;
+  private final ChangeReader changeReader;
   private final ArchiveRepairer archiveRepairer;
   private @Nullable Roster roster;
   private ReplicaRole role;
@@ -76,12 +77,18 @@ public final class ShardReplica {
             shardId, log, visibility, context, this::sendCommitQuery, this::sendWitnessQueries);
     witnessPoll = new CommitWitnessPoll(log, context);
     snapshotDonor = new SnapshotDonor(this, context);
+    changeReader = new ChangeReader(this, context);
+    log.addCommitListener(changeReader::recordEntry);
     archiveRepairer = new ArchiveRepairer(this, context);
     role = new Follower(this, context, 0, "");
   }
 
   public ShardState getState() {
     return state;
+  }
+
+  public ChangeReader getChangeReader() {
+    return changeReader;
   }
 
   public long getTerm() {
@@ -264,7 +271,7 @@ public final class ShardReplica {
     roster = newRoster;
     if (newRoster.isDelayed() && publisher == null) {
       publisher = new Publisher(this, context);
-      log.setCommitListener(publisher::recordEntry);
+      log.addCommitListener(publisher::recordEntry);
       state.setReadSchedule(ReadSchedule.createForVoter(context.loop));
     }
     if (newRoster.term() > term) {
@@ -320,6 +327,7 @@ public final class ShardReplica {
       role.tick(suspects);
     }
     snapshotDonor.tick();
+    changeReader.tick();
     if (publisher != null) {
       publisher.tick();
     }
@@ -470,6 +478,7 @@ public final class ShardReplica {
     role = new Follower(this, context, nextTerm, nextPrimaryId);
     formerRole.close();
     snapshotDonor.close();
+    changeReader.close();
     archiveRepairer.close();
   }
 

@@ -47,7 +47,10 @@ final class AccessRules {
       case ClientRequest.ReadPositions read -> checkSourceTable(principal, read.sourceId(), image);
       case ClientRequest.ResolveSource source ->
           principal.checkDescribeSource(source.name(), source.number());
-      case ClientRequest.ReadInputs _ -> principal.checkAdmin();
+      case ClientRequest.ReadInputs _,
+          ClientRequest.ReadChanges _,
+          ClientRequest.DescribeSources _ ->
+          principal.checkAdmin();
       case ClientRequest.Proxy proxy -> checkRequest(principal, proxy.unwrapRequest(), image);
       case ClientRequest.ResolveView _ -> principal.checkMonitor();
       case ClientRequest.Subscribe _,

@@ -165,7 +165,8 @@ final class ClientConnection implements FrameHandler {
   /** Counts large replies and decoded objects, which a request's length does not show. */
   static long estimateCostBytes(ClientRequest.Body body) {
     return switch (body) {
-      case ClientRequest.Scan _, ClientRequest.ReadInputs _ -> PAGE_COST_BYTES;
+      case ClientRequest.Scan _, ClientRequest.ReadInputs _, ClientRequest.ReadChanges _ ->
+          PAGE_COST_BYTES;
       case ClientRequest.Subscribe _ -> 64 << 10;
       case ClientRequest.Admin _ -> 16 << 10;
       case ClientRequest.ResolveRoutes resolve ->

@@ -345,6 +345,12 @@ public final class ClientService {
         watchReports.addReports(client.principal, report, image);
         reply.accept(new ClientReply.Done());
       }
+      case ClientRequest.ReadChanges read -> {
+        ShardService shard = ShardService.select(shardServices, read.shardId());
+        shard.handoff.runOnShardLoop(() -> shard.readChanges(read, view, reply, fail));
+      }
+      case ClientRequest.DescribeSources describe ->
+          reply.accept(HistoryFeed.describeSources(session, describe));
       case ClientRequest.ReportReads report -> {
         readReports.addReports(client.principal, report, image, loop.getNanoTime());
         reply.accept(new ClientReply.Done());

@@ -124,6 +124,19 @@ public final class ShardService {
     return replica;
   }
 
+  void readChanges(
+      ClientRequest.ReadChanges read,
+      ServingView view,
+      Consumer<ClientReply.Body> reply,
+      Consumer<GenlockException> fail) {
+    try {
+      ShardReplica replica = getLeadingReplica(read.shardId(), view);
+      replica.getChangeReader().readChanges(read, reply::accept);
+    } catch (GenlockException e) {
+      fail.accept(e);
+    }
+  }
+
   ClientReply.ScanPage readPage(ClientRequest.Scan scan, ServingView view) {
     ShardReplica replica =
         scan.cursor() == null

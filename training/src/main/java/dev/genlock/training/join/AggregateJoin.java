@@ -76,23 +76,28 @@ final class AggregateJoin {
                       .sorted(Comparator.comparingLong(getTimeMicros::applyAsLong))
                       .toList();
               Sweeper idle = idleSweepers.poll();
-              Sweeper sweeper = idle == null ? new Sweeper(completeSinceMicros) : idle;
+              Sweeper sweeper = idle == null ? createSweeper() : idle;
               if (!lookups.isEmpty()) {
                 sweeper.startKey(key.versions, lookups.size());
               }
               for (int lookup : lookups) {
                 long timeMicros = getTimeMicros.applyAsLong(lookup);
                 rows[lookup - firstLookup] =
-                    sweeper.computeRow(timeMicros, index.getWatermarkMicros(timeMicros));
+                    sweeper.computeRow(
+                        timeMicros, completeSinceMicros, index.getWatermarkMicros(timeMicros));
               }
               idleSweepers.add(sweeper);
             });
     return Arrays.asList(rows);
   }
 
+  Sweeper createSweeper() {
+    return new Sweeper();
+  }
+
   /** Computes the rows of one key at a time. Not thread-safe. */
-  private final class Sweeper implements EventHistory {
-    private final long completeSinceMicros;
+  final class Sweeper implements EventHistory {
+
     private final VisibilitySweep sweep = new VisibilitySweep(aggregates);
     private final TransformEvaluator evaluator = view.getInputTransform().createEvaluator();
     private final EventInputs inputs = EventInputs.createForInputRows(view);
@@ -101,10 +106,6 @@ final class AggregateJoin {
     private final AggregateResult result = new AggregateResult();
     private List<EventIndex.Version> versions = List.of();
     private byte[][] inputRows = {};
-
-    Sweeper(long completeSinceMicros) {
-      this.completeSinceMicros = completeSinceMicros;
-    }
 
     void startKey(List<EventIndex.Version> keyVersions, int lookupCount) {
       versions = keyVersions;
@@ -118,7 +119,7 @@ final class AggregateJoin {
       sweep.startKey(this, lookupCount);
     }
 
-    byte[] computeRow(long timeMicros, long watermarkMicros) {
+    byte[] computeRow(long timeMicros, long completeSinceMicros, long watermarkMicros) {
       sweep.advanceTo(timeMicros);
       writer.begin(watermarkMicros, 0);
       int aggregateIndex = 0;
@@ -147,7 +148,7 @@ final class AggregateJoin {
 
     @Override
     public long getVisibleMicros(int versionIndex) {
-      return versions.get(versionIndex).getVisibleMicros();
+      return versions.get(versionIndex).visibleMicros();
     }
 
     @Override

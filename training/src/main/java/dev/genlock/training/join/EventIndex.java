@@ -45,7 +45,8 @@ final class EventIndex {
 
   /** One version of an event, with either kind of id. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Version(byte[] row, long numericId, byte @Nullable [] textId, long fileIndex) {
+  record Version(
+      byte[] row, long numericId, byte @Nullable [] textId, long fileIndex, long visibleMicros) {
     static final Comparator<Version> ORDER =
         Comparator.comparingLong(Version::getEventMicros)
             .thenComparingLong(Version::numericId)
@@ -59,8 +60,11 @@ final class EventIndex {
       return RowHeader.getEventTimeMicros(row, 0);
     }
 
-    long getVisibleMicros() {
-      return computeVisibleMicros(getEventMicros(), RowHeader.getCreatedTimeMicros(row, 0));
+    /** {@code id} is a Long or a String. */
+    static Version create(byte[] row, Object id, long fileIndex, long visibleMicros) {
+      return id instanceof Long number
+          ? new Version(row, number, null, fileIndex, visibleMicros)
+          : new Version(row, 0, ((String) id).getBytes(UTF_8), fileIndex, visibleMicros);
     }
   }
 
@@ -202,11 +206,7 @@ final class EventIndex {
           && key.minMicros - eventMicros < lookbackMicros) {
         int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
         byte[] row = Arrays.copyOf(writer.getBuffer(), length);
-        addVersion(
-            key,
-            id instanceof Long number
-                ? new Version(row, number, null, fileIndex)
-                : new Version(row, 0, ((String) id).getBytes(UTF_8), fileIndex));
+        addVersion(key, Version.create(row, id, fileIndex, visibleMicros));
       }
     }
   }

@@ -31,7 +31,9 @@ record SourceUse(
    * the same columns in other units.
    */
   static List<SourceUse> resolveAll(
-      Manifest manifest, Map<GenerationName, TrainingSetRequest.History> histories) {
+      Manifest manifest,
+      Map<GenerationName, TrainingSetRequest.History> histories,
+      boolean hasRecordedHistory) {
     Map<GenerationName, SourceUse> uses = new LinkedHashMap<>();
     for (int index = 0; index < manifest.views().size(); index++) {
       AcceptedGeneration view = manifest.views().get(index).getTrainedGeneration();
@@ -45,10 +47,12 @@ record SourceUse(
       checkRetention(view.definition(), viewName);
       GenerationName name =
           new GenerationName(Names.removeGroupingSuffix(source.name()), view.sourceNumber());
-      TrainingSetRequest.History history = histories.get(name);
+      TrainingSetRequest.History history =
+          histories.getOrDefault(
+              name, hasRecordedHistory ? TrainingSetRequest.History.RECORDED : null);
       if (history == null) {
         throw invalidArgument(
-            "%s needs the history of source %s, but the given sources are %s"
+            "%s needs the history of source %s, but the given sources are %s; add --source or --history"
                 .formatted(viewName, name, histories.keySet()));
       }
       checkHistory(name, source, history);

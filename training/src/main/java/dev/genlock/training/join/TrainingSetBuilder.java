@@ -13,6 +13,10 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.Staleness;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.SourceFields;
@@ -31,6 +35,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -108,7 +113,8 @@ public final class TrainingSetBuilder {
   }
 
   private TrainingSetResult runJoin() throws SQLException, IOException {
-    List<SourceUse> sources = SourceUse.resolveAll(manifest, request.histories());
+    List<SourceUse> sources =
+        SourceUse.resolveAll(manifest, request.histories(), request.historyLocation() != null);
     request
         .histories()
         .forEach(
@@ -208,9 +214,11 @@ public final class TrainingSetBuilder {
         lookup -> keyEncoders.get(lookup / rowCount).apply(lookup % rowCount);
     IntToLongFunction getTimeMicros = lookup -> entities.getTimeMicros(lookup % rowCount);
     RowFinder finder =
-        source.definition().isEventSource()
-            ? readEvents(source, lookupCount, getKey, getTimeMicros)
-            : readHistory(source, lookupCount, getKey, getTimeMicros);
+        source.history().equals(TrainingSetRequest.History.RECORDED)
+            ? readRecordedHistory(source, lookupCount, getKey, getTimeMicros)
+            : source.definition().isEventSource()
+                ? readEvents(source, lookupCount, getKey, getTimeMicros)
+                : readHistory(source, lookupCount, getKey, getTimeMicros);
     for (int bindingIndex : source.bindingIndexes()) {
       int firstLookup =
           keyFields.indexOf(manifest.views().get(bindingIndex).keyFields()) * rowCount;
@@ -249,11 +257,8 @@ public final class TrainingSetBuilder {
     return usedColumns;
   }
 
-  private RowFinder readEvents(
-      SourceUse source,
-      int lookupCount,
-      IntFunction<byte[]> getKey,
-      IntToLongFunction getTimeMicros) {
+  /** Returns them by binding index. */
+  private Map<Integer, AggregateJoin> createAggregateJoins(SourceUse source) {
     Map<Integer, AggregateJoin> joins = new HashMap<>();
     for (int bindingIndex : source.bindingIndexes()) {
       ViewDefinition view = manifest.views().get(bindingIndex).getTrainedDefinition();
@@ -261,6 +266,74 @@ public final class TrainingSetBuilder {
       listFeatureNames(bindingIndex).forEach(name -> features.set(view.findFeatureIndex(name)));
       joins.put(bindingIndex, new AggregateJoin(view, features));
     }
+    return joins;
+  }
+
+  private RowFinder readRecordedHistory(
+      SourceUse source,
+      int lookupCount,
+      IntFunction<byte[]> getKey,
+      IntToLongFunction getTimeMicros) {
+    Map<Integer, AggregateJoin> joins =
+        source.definition().isEventSource() ? createAggregateJoins(source) : Map.of();
+    IntToLongFunction getMaxStalenessMicros =
+        index ->
+            Staleness.getMaxStalenessMicros(manifest.views().get(index).getTrainedDefinition());
+    long lookbackMicros =
+        source.bindingIndexes().stream()
+            .mapToLong(
+                index ->
+                    joins.containsKey(index)
+                        ? joins.get(index).getLookbackMicros()
+                        : getMaxStalenessMicros.applyAsLong(index))
+            .max()
+            .orElseThrow();
+    HistoryDirectory directory =
+        new HistoryDirectory(Objects.requireNonNull(request.historyLocation()));
+    RecordedJoin join;
+    try {
+      join =
+          new RecordedJoin(directory, source, lookbackMicros, lookupCount, getKey, getTimeMicros);
+    } catch (IOException e) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE, "cannot read the history in " + directory + ": " + e, e);
+    }
+    historyRowCount += join.getRowCount();
+    return (bindingIndex, firstLookup, rowCount) -> {
+      AggregateJoin aggregates = joins.get(bindingIndex);
+      List<byte @Nullable []> rows =
+          aggregates == null
+              ? join.findRows(firstLookup, rowCount)
+              : join.computeRows(
+                  aggregates,
+                  getMaxStalenessMicros.applyAsLong(bindingIndex),
+                  firstLookup,
+                  rowCount);
+      LongSummaryStatistics gapTimes =
+          IntStream.range(0, rowCount)
+              .filter(row -> rows.get(row) == KeyTimeline.UNKNOWN_ROW)
+              .mapToLong(getTimeMicros)
+              .summaryStatistics();
+      if (gapTimes.getCount() > 0) {
+        warnings.add(
+            "%s is INCOMPLETE in %d rows, dated from %s to %s, for which the history of %s has a gap or has not begun"
+                .formatted(
+                    manifest.views().get(bindingIndex).view(),
+                    gapTimes.getCount(),
+                    Timestamps.format(gapTimes.getMin()),
+                    Timestamps.format(gapTimes.getMax()),
+                    source.name()));
+      }
+      return rows;
+    };
+  }
+
+  private RowFinder readEvents(
+      SourceUse source,
+      int lookupCount,
+      IntFunction<byte[]> getKey,
+      IntToLongFunction getTimeMicros) {
+    Map<Integer, AggregateJoin> joins = createAggregateJoins(source);
     SourceDefinition grouping = source.definition();
     long lookbackMicros =
         joins.values().stream().mapToLong(AggregateJoin::getLookbackMicros).max().orElseThrow();

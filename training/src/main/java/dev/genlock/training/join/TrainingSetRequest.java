@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entityPattern a file, directory or glob of entity rows
  * @param timeColumn the column of the entity rows that holds the time to read at
+ * @param historyLocation the output of a history node, for the sources that {@code histories} lacks
  */
 public record TrainingSetRequest(
     Manifest manifest,
     String entityPattern,
     String timeColumn,
     Map<GenerationName, History> histories,
+    @Nullable DataLocation historyLocation,
     FileOptions fileOptions,
     DataLocation outputFile,
     DataLocation manifestFile) {
@@ -37,6 +39,9 @@ public record TrainingSetRequest(
       List<String> correctionPatterns,
       @Nullable String createdTimeColumn,
       @Nullable Instant completeSince) {
+    /** Stands for the files of a history node. */
+    static final History RECORDED = new History(List.of(), List.of(), null);
+
     public History(
         List<String> patterns, List<Snapshot> snapshots, @Nullable String createdTimeColumn) {
       this(patterns, snapshots, List.of(), createdTimeColumn, null);

@@ -6,6 +6,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.Staleness;
+import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.transform.TransformEvaluator;
 import dev.genlock.transform.ViewTransform;
 import java.util.List;
@@ -37,6 +38,9 @@ final class ViewRows {
    */
   @SuppressWarnings("ReferenceEquality") // Entity rows that find one source row share its array.
   FeatureStatus computeRow(byte @Nullable [] sourceRow, long timeMicros) {
+    if (sourceRow == KeyTimeline.UNKNOWN_ROW) {
+      return FeatureStatus.INCOMPLETE;
+    }
     if (view.isAggregate()) {
       row = Objects.requireNonNull(sourceRow);
       return Staleness.getRowStatus(row, 0, maxStalenessMicros, timeMicros);

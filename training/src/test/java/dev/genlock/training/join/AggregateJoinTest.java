@@ -228,6 +228,7 @@ class AggregateJoinTest {
                 new GenerationName("orders", 1),
                 new TrainingSetRequest.History(
                     List.of(historyFile.toString()), List.of(), List.of(), null, completeSince)),
+            null,
             FileOptions.DEFAULT,
             DataLocation.of(output),
             DataLocation.of(directory.resolve("output.json"))));

@@ -468,6 +468,7 @@ class TrainingSetBuilderTest {
             Map.of(
                 new GenerationName("stats", 1),
                 new TrainingSetRequest.History(List.of(bucket + "/hist*"), List.of(), null)),
+            null,
             FileOptions.DEFAULT,
             bucket.resolve("out/output.csv"),
             bucket.resolve("out/output.json")));
@@ -488,6 +489,7 @@ class TrainingSetBuilderTest {
             new GenerationName("stats", 1),
             new TrainingSetRequest.History(
                 List.of(directory.resolve(historyPattern).toString()), snapshots, null)),
+        null,
         FileOptions.DEFAULT,
         DataLocation.of(directory.resolve(outputFileName)),
         DataLocation.of(directory.resolve("output.json")));

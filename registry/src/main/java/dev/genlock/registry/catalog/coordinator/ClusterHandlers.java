@@ -4,6 +4,7 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.EpochReply;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.UpgradeReply;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
@@ -74,7 +75,11 @@ final class ClusterHandlers {
   }
 
   private static void removeNode(AdminRequest.RemoveNode request, CommandContext command) {
-    command.host.removeNode(command.editor.image, request.nodeId());
+    if (request.nodeId().equals(HistoryNodeReply.NODE_ID) && command.editor.historyNode != null) {
+      command.editor.historyNode = null;
+    } else {
+      command.host.removeNode(command.editor.image, request.nodeId());
+    }
     command.editor.recordChange("remove node", request.nodeId(), List.of(request.nodeId()));
   }
 

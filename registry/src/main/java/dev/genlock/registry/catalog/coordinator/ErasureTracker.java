@@ -7,8 +7,10 @@ import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.admin.ErasuresReply;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.machine.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.pcollections.PSortedMap;
@@ -56,7 +58,20 @@ final class ErasureTracker {
         ErasureManager.countKeysByEntity(records),
         shardIds.isEmpty() && timeHasPassed ? state : ErasureReply.State.RECORDED,
         shardIds,
-        purged ? List.of() : lastSurvey.listPendingNodeIds(image, epoch));
+        purged ? List.of() : listPendingNodeIds(image, epoch));
+  }
+
+  private List<String> listPendingNodeIds(ClusterImage image, long epoch) {
+    List<String> nodeIds = new ArrayList<>(lastSurvey.listPendingNodeIds(image, epoch));
+    if (getHistoryPurgedEpoch() < epoch) {
+      nodeIds.add(HistoryNodeReply.NODE_ID);
+    }
+    return nodeIds;
+  }
+
+  private long getHistoryPurgedEpoch() {
+    HistoryNodeReply node = leader.stateMachine.getState().historyNode();
+    return node == null ? Long.MAX_VALUE : node.purgedErasureEpoch();
   }
 
   ErasuresReply listErasures() {
@@ -115,7 +130,7 @@ final class ErasureTracker {
     ClusterImage image = leader.host.getImage();
     long completedEpoch =
         Math.min(
-            newestEpoch,
+            Math.min(newestEpoch, getHistoryPurgedEpoch()),
             Math.min(lastSurvey.getCompletedEpoch(image), survey.getCompletedEpoch(image)));
     lastSurvey = survey;
     return completedEpoch > getPurgedEpoch()

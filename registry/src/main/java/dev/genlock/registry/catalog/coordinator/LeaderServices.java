@@ -10,6 +10,7 @@ final class LeaderServices {
   final CatalogQuota quota;
   final WriterFence writerFence;
   final ErasureTracker erasures;
+  final HistoryNodeMonitor historyNode;
   final MemoryLedger ledger;
   final MemoryAdmission admission;
   final ShardMonitor monitor;
@@ -29,6 +30,7 @@ final class LeaderServices {
     quota = new CatalogQuota(leader);
     writerFence = new WriterFence(leader);
     erasures = new ErasureTracker(leader);
+    historyNode = new HistoryNodeMonitor(leader);
     ledger = new MemoryLedger(leader);
     admission = new MemoryAdmission(leader, ledger);
     monitor = new ShardMonitor(leader, ledger);

@@ -17,6 +17,7 @@ final class RequestHandlers {
               DefinitionHandlers.createHandlers(),
               ErasureHandlers.createHandlers(),
               FeatureHandlers.createHandlers(),
+              HistoryNodeMonitor.createHandlers(),
               GenerationHandlers.createHandlers(),
               LoadHandlers.createHandlers(),
               ManifestHandlers.createHandlers(),

@@ -66,6 +66,7 @@ final class StatusHandlers {
     CatalogEditor editor = leader.createEditor();
     NodesReply nodes = leader.host.describeNodes();
     List<String> warnings = new ArrayList<>(context.services.erasures.listWarnings());
+    warnings.addAll(context.services.historyNode.listWarnings());
     String fenceProblem = leader.host.describeFenceProblem();
     if (fenceProblem != null) {
       warnings.add(fenceProblem);

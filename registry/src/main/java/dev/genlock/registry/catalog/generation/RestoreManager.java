@@ -11,6 +11,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -162,7 +163,9 @@ public final class RestoreManager {
     int ageSeconds = (int) Math.min(ageMillis / 1000, MAX_AGE_SECONDS);
     int skippedNumberCount = skippedCount == 0 ? 0 : skippedCount + ageSeconds;
     editor.image.skipToEpoch(backup.image().epoch() + SKIPPED_EPOCH_COUNT + ageMillis);
+    HistoryNodeReply historyNode = editor.historyNode;
     editor.replaceState(backup.state());
+    editor.historyNode = historyNode;
     editor.backfilledEpochs = CatalogState.EMPTY.backfilledEpochs();
     editor.purgedErasureEpoch = 0;
     editor.catalogUpload = null;

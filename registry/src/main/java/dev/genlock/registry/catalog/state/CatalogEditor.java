@@ -20,6 +20,7 @@ import dev.genlock.core.image.Route;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.RequestBinding;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
@@ -66,6 +67,7 @@ public final class CatalogEditor {
   public long purgedErasureEpoch;
   public @Nullable CatalogUpload catalogUpload;
   public @Nullable RestoreState restore;
+  public @Nullable HistoryNodeReply historyNode;
 
   /** History entries from a backup, which precede {@link #getChanges}. */
   public List<HistoryReply.Entry> restoredHistory = List.of();
@@ -110,6 +112,7 @@ public final class CatalogEditor {
     purgedErasureEpoch = state.purgedErasureEpoch();
     catalogUpload = state.catalogUpload();
     restore = state.restore();
+    historyNode = state.historyNode();
     entities = state.entities();
     sources = state.sources();
     views = state.views();
@@ -143,7 +146,8 @@ public final class CatalogEditor {
         featureReads,
         purgedErasureEpoch,
         catalogUpload,
-        restore);
+        restore,
+        historyNode);
   }
 
   /** Returns whether the rows of a backup are still being written. */

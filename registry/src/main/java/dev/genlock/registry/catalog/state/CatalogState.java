@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.state;
 
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
@@ -43,7 +44,8 @@ public record CatalogState(
     PSortedMap<Integer, List<Long>> featureReads,
     long purgedErasureEpoch,
     @Nullable CatalogUpload catalogUpload,
-    @Nullable RestoreState restore) {
+    @Nullable RestoreState restore,
+    @Nullable HistoryNodeReply historyNode) {
 
   public static final CatalogState EMPTY =
       new CatalogState(
@@ -62,6 +64,7 @@ public record CatalogState(
           TreePMap.empty(),
           TreePMap.empty(),
           0,
+          null,
           null,
           null);
 

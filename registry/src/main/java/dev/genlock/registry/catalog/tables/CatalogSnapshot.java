@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.tables;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
@@ -52,6 +53,7 @@ public record CatalogSnapshot(
     long purgedErasureEpoch,
     @Nullable CatalogUpload catalogUpload,
     @Nullable RestoreState restore,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable HistoryNodeReply historyNode,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<LoadReservation> reservations) {
 
   /** A {@link GenerationIndex}. */
@@ -112,6 +114,7 @@ public record CatalogSnapshot(
         state.purgedErasureEpoch(),
         state.catalogUpload(),
         state.restore(),
+        state.historyNode(),
         List.of());
   }
 
@@ -146,7 +149,8 @@ public record CatalogSnapshot(
         featureReads == null ? TreePMap.empty() : TreePMap.from(featureReads),
         purgedErasureEpoch,
         catalogUpload,
-        restore);
+        restore,
+        historyNode);
   }
 
   private static <K extends Comparable<? super K>, V> PSortedMap<K, V> indexValues(

@@ -1,25 +1,26 @@
-package dev.genlock.store.materialization;
+package dev.genlock.core.image;
 
 import dev.genlock.core.definition.EntityDefinition;
-import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.Erasure;
-import dev.genlock.core.image.ErasureHasher;
-import dev.genlock.core.image.ImageDelta;
-import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.core.row.Timestamps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the newest erasure of a key. It is an open-addressing index into the digests of the image,
  * and takes 11 to 22 bytes for each erased key.
  */
-final class ErasureIndex {
+public final class ErasureIndex {
   /** Cluster time may differ between nodes by far less than this. */
   private static final long CLOCK_MARGIN_MICROS = 60_000_000;
 
@@ -54,7 +55,7 @@ final class ErasureIndex {
   }
 
   /** Returns whether {@code erasure} removes the row, given that it names the row's key. */
-  static boolean isErased(Erasure erasure, byte[] row, int offset, int length) {
+  public static boolean isErased(Erasure erasure, byte[] row, int offset, int length) {
     long rowMicros = RowTrailer.getExpiryMicros(row, offset, length);
     if (!RowTrailer.isPlaceholder(row, offset)) {
       rowMicros = Math.min(rowMicros, RowHeader.getEventTimeMicros(row, offset));
@@ -75,7 +76,7 @@ final class ErasureIndex {
    * Returns the placeholder that {@code erasure} leaves of the row, or null if it keeps the row or
    * leaves nothing. It goes on superseding the replaced rows that are dated after the erasure.
    */
-  static byte @Nullable [] findPlaceholder(
+  public static byte @Nullable [] findPlaceholder(
       @Nullable Erasure erasure, byte[] row, int offset, int length) {
     return erasure != null
             && erasure.coversStoredRows()
@@ -86,13 +87,19 @@ final class ErasureIndex {
   }
 
   /** Returns whether a row with this event time can have been written before the erasure. */
-  static boolean mayPrecede(long eventTimeMicros, long erasureTimeMicros) {
+  public static boolean mayPrecede(long eventTimeMicros, long erasureTimeMicros) {
     return eventTimeMicros
         <= erasureTimeMicros + TimeLimits.MAX_FUTURE_MICROS + CLOCK_MARGIN_MICROS;
   }
 
+  public static ErasureIndex of(Collection<Erasure> records) {
+    ErasureIndex index = new ErasureIndex();
+    records.forEach(index::add);
+    return index;
+  }
+
   /** Returns whether the erasures changed. */
-  boolean update(ClusterImage image, List<ImageDelta> deltas) {
+  public boolean update(ClusterImage image, List<ImageDelta> deltas) {
     boolean hasChanged = false;
     for (ImageDelta delta : deltas) {
       if (delta.fromEpoch() == 0 || !delta.erasures().removed().isEmpty()) {
@@ -106,13 +113,13 @@ final class ErasureIndex {
     return hasChanged;
   }
 
-  long getNewestEpoch() {
+  public long getNewestEpoch() {
     return newestEpoch;
   }
 
   /** Returns whether an erasure after {@code epoch} names an entity of the source. */
-  boolean hasErasuresAfter(IndexedSource source, long epoch) {
-    for (EntityDefinition definition : source.generation().definition().listStoredEntities()) {
+  public boolean hasErasuresAfter(SourceDefinition source, long epoch) {
+    for (EntityDefinition definition : source.listStoredEntities()) {
       Entity entity = entities.get(definition.name());
       if (entity != null && entity.newestEpoch > epoch) {
         return true;
@@ -125,7 +132,8 @@ final class ErasureIndex {
    * Returns the newest erasure of any part of the key at the reader's position. It may return null
    * if the row there is too new for any erasure to concern it.
    */
-  @Nullable Erasure findErasure(IndexedSource source, RowBlockReader row) {
+  public @Nullable Erasure findErasure(
+      SourceDefinition source, KeyCodec keyCodec, RowBlockReader row) {
     if (keyCount == 0) {
       return null;
     }
@@ -133,7 +141,7 @@ final class ErasureIndex {
         Math.min(
             RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset()),
             RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength()));
-    List<EntityDefinition> definitions = source.generation().definition().entities();
+    List<EntityDefinition> definitions = source.entities();
     Erasure newest = null;
     for (int i = 0; i < definitions.size(); i++) {
       int partIndex = i;
@@ -142,8 +150,7 @@ final class ErasureIndex {
               definitions.get(i),
               rowMicros,
               () ->
-                  source
-                      .keyCodec()
+                  keyCodec
                       .decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())
                       .get(partIndex));
       if (erasure != null && (newest == null || isNewer(erasure, newest))) {
@@ -157,7 +164,7 @@ final class ErasureIndex {
    * Returns the newest erasure of the id that {@code decodeId} gives. It may return null if no
    * erasure of the entity concerns a row dated {@code rowMicros}.
    */
-  @Nullable Erasure findErasure(
+  public @Nullable Erasure findErasure(
       EntityDefinition definition, long rowMicros, Supplier<Object> decodeId) {
     String name = definition.name();
     Entity entity = entities.get(name);
@@ -182,7 +189,37 @@ final class ErasureIndex {
     return newest;
   }
 
-  boolean isEmpty() {
+  /**
+   * Returns the columns of an event that hold erased ids, or null if it has none.
+   *
+   * @param otherEntities those of the other groupings, whose ids are the last columns
+   */
+  public @Nullable BitSet findErasedColumns(
+      List<EntityDefinition> otherEntities, RowLayout layout, RowBlockReader row) {
+    byte[] block = row.getBuffer();
+    int offset = row.getRowOffset();
+    if (otherEntities.isEmpty() || isEmpty() || RowHeader.isTombstone(block, offset)) {
+      return null;
+    }
+    BitSet erasedColumns = null;
+    for (int index = 0; index < otherEntities.size(); index++) {
+      int column = layout.getColumnCount() - otherEntities.size() + index;
+      Erasure erasure =
+          layout.isNull(block, offset, column)
+              ? null
+              : findErasure(
+                  otherEntities.get(index),
+                  RowHeader.getEventTimeMicros(block, offset),
+                  () -> Objects.requireNonNull(layout.getValue(block, offset, column)));
+      if (erasure != null && isErased(erasure, block, offset, row.getRowLength())) {
+        erasedColumns = erasedColumns == null ? new BitSet() : erasedColumns;
+        erasedColumns.set(column);
+      }
+    }
+    return erasedColumns;
+  }
+
+  public boolean isEmpty() {
     return keyCount == 0;
   }
 
@@ -204,13 +241,14 @@ final class ErasureIndex {
   private void add(Erasure erasure) {
     erasures.add(erasure);
     newestEpoch = Math.max(newestEpoch, erasure.epoch());
-    Entity entity = entities.computeIfAbsent(erasure.getUnqualifiedName(), _ -> new Entity());
+    Entity entity = entities.computeIfAbsent(erasure.getUnqualifiedName(), unused -> new Entity());
     entity
         .hashersByName
-        .computeIfAbsent(erasure.entityName(), _ -> new LinkedHashSet<>())
+        .computeIfAbsent(erasure.entityName(), unused -> new LinkedHashSet<>())
         .add(
             hashers.computeIfAbsent(
-                ByteBuffer.wrap(erasure.hashKey()), _ -> new ErasureHasher(erasure.hashKey())));
+                ByteBuffer.wrap(erasure.hashKey()),
+                unused -> new ErasureHasher(erasure.hashKey())));
     entity.newestEpoch = Math.max(entity.newestEpoch, erasure.epoch());
     entity.newestTimeMicros = Math.max(entity.newestTimeMicros, erasure.timeMicros());
     for (int keyIndex = 0; keyIndex < erasure.getKeyCount(); keyIndex++) {

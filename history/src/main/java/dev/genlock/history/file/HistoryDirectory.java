@@ -1,0 +1,266 @@
+package dev.genlock.history.file;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.history.file.HistoryIndex.TableFile;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
+import dev.genlock.protocol.codec.MessageCodec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one history. Thread-safe.
+ *
+ * <pre>
+ * index/NUMBER         a {@link HistoryIndex}; the highest number counts
+ * tables/TABLE/NAME    {@link Block}s; never changed
+ * </pre>
+ */
+public final class HistoryDirectory {
+  private static final byte FORMAT_VERSION = 1;
+  private static final Pattern INDEX_NAME = Pattern.compile("\\d{16}");
+
+  /** The index of a running node is newer than this. */
+  private static final Duration MAX_LIVE_INDEX_AGE = Duration.ofSeconds(15);
+
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
+
+  private final DataLocation root;
+
+  /** An index with its number. */
+  public record Version(long number, HistoryIndex index) {}
+
+  public HistoryDirectory(DataLocation root) {
+    this.root = root;
+  }
+
+  /** Returns null if the location has no index. */
+  public @Nullable Version findNewestVersion() throws IOException {
+    while (true) {
+      List<Long> numbers = listIndexNumbers();
+      if (numbers.isEmpty()) {
+        return null;
+      }
+      try {
+        return new Version(numbers.getLast(), readIndex(numbers.getLast()));
+      } catch (NoSuchFileException e) {
+        if (listIndexNumbers().equals(numbers)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  public HistoryIndex readNewestIndex() throws IOException {
+    Version version = findNewestVersion();
+    if (version == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND, root + " holds no history; expected the --output of a history node");
+    }
+    return version.index;
+  }
+
+  /**
+   * Returns the newest index, once it has reached {@code timeMicros} or the present. It does not
+   * wait for a node that has stopped, or for more than a minute.
+   */
+  public HistoryIndex awaitIndex(long timeMicros, ToLongFunction<HistoryIndex> getRecordedMicros)
+      throws IOException {
+    Instant start = Instant.now();
+    long targetMicros = Math.min(timeMicros, Timestamps.toMicros(start));
+    while (true) {
+      HistoryIndex index = readNewestIndex();
+      Instant now = Instant.now();
+      if (getRecordedMicros.applyAsLong(index) >= targetMicros
+          || index.timeMicros() < Timestamps.toMicros(now.minus(MAX_LIVE_INDEX_AGE))
+          || now.isAfter(start.plus(CATCH_UP_TIMEOUT))) {
+        return index;
+      }
+      LockSupport.parkNanos(100_000_000);
+    }
+  }
+
+  public List<Long> listIndexNumbers() throws IOException {
+    return root.resolve("index").listChildren().stream()
+        .map(FileEntry::getName)
+        .filter(INDEX_NAME.asMatchPredicate())
+        .map(Long::valueOf)
+        .toList();
+  }
+
+  public HistoryIndex readIndex(long number) throws IOException {
+    DataLocation file = getIndexFile(number);
+    byte[] bytes = file.readBytes();
+    try (InputStream input = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes))) {
+      return MessageCodec.decodeVersioned(FORMAT_VERSION, input.readAllBytes(), HistoryIndex.class);
+    } catch (IOException | GenlockException e) {
+      throw new IOException(file + " is not a history index of this release: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns false if an index has this number already. */
+  public boolean createIndex(long number, HistoryIndex index) throws IOException {
+    return getIndexFile(number)
+        .createFile(
+            file -> {
+              try (OutputStream output =
+                  new ZstdOutputStreamNoFinalizer(Files.newOutputStream(file), 1)
+                      .setChecksum(true)) {
+                output.write(MessageCodec.encodeVersioned(FORMAT_VERSION, index));
+              }
+            });
+  }
+
+  public void deleteIndex(long number) throws IOException {
+    getIndexFile(number).deleteFile();
+  }
+
+  private DataLocation getIndexFile(long number) {
+    return root.resolve("index/%016d".formatted(number));
+  }
+
+  /** Returns all files of all tables, also those that no index lists. */
+  public List<DataLocation> listTableFiles() throws IOException {
+    return root.resolve("tables").listFiles().stream().map(FileEntry::location).toList();
+  }
+
+  /** Writes at least one block to a new file. */
+  public TableFile writeBlocks(String table, List<Block> blocks) throws IOException {
+    LongSummaryStatistics times = blocks.stream().mapToLong(Block::timeMicros).summaryStatistics();
+    return writeFile(table, Block.encodeAll(blocks), null, times.getMin(), times.getMax(), 0);
+  }
+
+  /** Writes a file that takes the place of {@code file}, also for readers of an older index. */
+  public TableFile rewriteFile(String table, TableFile file, List<Block> blocks)
+      throws IOException {
+    return writeFile(
+        table,
+        Block.encodeAll(blocks),
+        file.id(),
+        file.minMicros(),
+        file.maxMicros(),
+        file.level());
+  }
+
+  public TableFile mergeFiles(String table, List<TableFile> files) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (TableFile file : files) {
+      bytes.writeBytes(readFile(table, file));
+    }
+    return writeFile(
+        table,
+        bytes.toByteArray(),
+        null,
+        files.stream().mapToLong(TableFile::minMicros).min().orElseThrow(),
+        files.stream().mapToLong(TableFile::maxMicros).max().orElseThrow(),
+        files.getFirst().level() + 1);
+  }
+
+  private TableFile writeFile(
+      String table, byte[] bytes, @Nullable String id, long minMicros, long maxMicros, int level)
+      throws IOException {
+    String name = UUID.randomUUID() + ".zst";
+    getTableFile(table, name).writeBytes(bytes);
+    return new TableFile(
+        id == null ? name : id,
+        name,
+        bytes.length,
+        computeChecksum(bytes),
+        minMicros,
+        maxMicros,
+        level);
+  }
+
+  public byte[] readFile(String table, TableFile file) throws IOException {
+    DataLocation location = getTableFile(table, file.name());
+    byte[] bytes = location.readBytes();
+    if (bytes.length != file.byteCount() || computeChecksum(bytes) != file.checksum()) {
+      throw new IOException(location + " is damaged: its size or checksum differs from the index");
+    }
+    return bytes;
+  }
+
+  /** Passes on, in order, the blocks of those files of a table that overlap a period. */
+  public void readBlocks(
+      HistoryIndex index, String table, long minMicros, long maxMicros, Consumer<Block> consumer)
+      throws IOException {
+    List<TableFile> files =
+        index.listFiles(table).stream()
+            .filter(file -> file.maxMicros() >= minMicros && file.minMicros() <= maxMicros)
+            .toList();
+    // A merge may replace the last files before a long read reaches them.
+    Map<TableFile, byte[]> lastFiles = new HashMap<>();
+    for (TableFile file : listMergeableFiles(index.listFiles(table))) {
+      if (files.contains(file)) {
+        lastFiles.put(file, readCurrentFile(table, file));
+      }
+    }
+    for (TableFile file : files) {
+      byte[] bytes = lastFiles.remove(file);
+      Block.decodeAll(bytes == null ? readCurrentFile(table, file) : bytes, consumer);
+    }
+  }
+
+  /** Returns the small files at the end of a table. */
+  public static List<TableFile> listMergeableFiles(List<TableFile> files) {
+    return files.reversed().stream().takeWhile(TableFile::isSmall).toList().reversed();
+  }
+
+  /** Reads {@code file}, or what an erasure has left of it. */
+  private byte[] readCurrentFile(String table, TableFile file) throws IOException {
+    try {
+      return readFile(table, file);
+    } catch (NoSuchFileException e) {
+      TableFile current =
+          readNewestIndex().listFiles(table).stream()
+              .filter(other -> other.id().equals(file.id()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new GenlockException(
+                          ErrorCode.UNAVAILABLE,
+                          "the history in " + root + " was rewritten during the read; repeat it"));
+      if (current.equals(file)) {
+        throw e;
+      }
+      return readCurrentFile(table, current);
+    }
+  }
+
+  private DataLocation getTableFile(String table, String name) {
+    return root.resolve("tables/" + table + "/" + name);
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.genlock.history.file;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.image.Keyspace;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a history at one time. The files that it lists and its log positions agree, so a
+ * restarted node continues from it.
+ *
+ * @param writerId random for each process
+ * @param timeMicros the cluster time at which the node last saw the sources
+ * @param lastShardId the highest shard id that the node has seen
+ * @param lastId the highest id of a stream or segment
+ * @param purgedErasureEpoch the newest erasure of which no file holds a row
+ */
+public record HistoryIndex(
+    String clusterId,
+    String writerId,
+    long timeMicros,
+    int lastShardId,
+    int lastId,
+    long purgedErasureEpoch,
+    List<Source> sources,
+    List<ShardStream> streams,
+    Map<String, List<TableFile>> tables) {
+  /**
+   * A source generation, or one grouping of an event source.
+   *
+   * @param startMicros a time shortly before its creation, or that at which the history began
+   * @param endMicros a time shortly before its retirement, or {@code Long.MAX_VALUE}
+   */
+  public record Source(
+      int id,
+      int number,
+      int keyspaceId,
+      SourceDefinition definition,
+      long startMicros,
+      long endMicros) {
+    public GenerationName getName() {
+      return new GenerationName(definition.name(), number);
+    }
+  }
+
+  /**
+   * An unbroken part of one shard's log.
+   *
+   * @param endMicros the history has the shard's commits up to this time, which are those up to
+   *     {@code lastIndex}
+   * @param logEpoch the shard's forced recovery epoch, within which its log indexes are valid
+   * @param openSegments by source id; null once the stream has ended
+   */
+  public record ShardStream(
+      int id,
+      KeyRange keys,
+      long startMicros,
+      long endMicros,
+      long lastIndex,
+      long logEpoch,
+      @Nullable Map<Integer, Segment> openSegments) {
+    public ShardStream withoutOpenSegments() {
+      return new ShardStream(id, keys, startMicros, endMicros, lastIndex, logEpoch, null);
+    }
+  }
+
+  /**
+   * The keys of one shard.
+   *
+   * @param recoveryEpoch the keyspace's newest forced recovery, which may have undone writes
+   */
+  public record KeyRange(
+      int keyspaceId, int shardId, int slotCount, List<Integer> slots, long recoveryEpoch) {
+    public boolean containsKey(long keyHash) {
+      return slots.contains(Keyspace.getSlotIndex(keyHash, slotCount));
+    }
+  }
+
+  /**
+   * A file of {@link Block}s.
+   *
+   * @param id the name of the file from which erasures have derived this one, or else {@code name}
+   * @param level how often its blocks were merged into a larger file
+   */
+  public record TableFile(
+      String id,
+      String name,
+      int byteCount,
+      int checksum,
+      long minMicros,
+      long maxMicros,
+      int level) {
+    public static final int SMALL_BYTES = 4 << 20;
+
+    /** Returns whether a merge may replace the file, if no larger one follows it. */
+    public boolean isSmall() {
+      return byteCount < SMALL_BYTES;
+    }
+  }
+
+  public List<TableFile> listFiles(String table) {
+    return tables.getOrDefault(table, List.of());
+  }
+
+  public @Nullable Source findSource(GenerationName name) {
+    return sources.stream()
+        .filter(source -> source.getName().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the time up to which the node has recorded the current shards of a keyspace, scans
+   * included.
+   */
+  public long computeRecordedMicros(Source source) {
+    long recordedMicros = timeMicros;
+    int slotCount = 0;
+    int expectedSlotCount = 1;
+    for (ShardStream stream : streams) {
+      Map<Integer, Segment> segments = stream.openSegments;
+      if (segments != null && stream.keys.keyspaceId == source.keyspaceId) {
+        Segment segment = segments.get(source.id);
+        recordedMicros =
+            Math.min(
+                recordedMicros,
+                segment == null
+                    ? source.startMicros
+                    : segment.isScanned() ? stream.endMicros : segment.startMicros());
+        slotCount += stream.keys.slots.size();
+        expectedSlotCount = stream.keys.slotCount;
+      }
+    }
+    return source.endMicros != Long.MAX_VALUE
+        ? timeMicros
+        : slotCount < expectedSlotCount ? source.startMicros : recordedMicros;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.genlock.history.file;
+
+/** The names of a history's tables, and the content of their blocks. */
+public final class Tables {
+  private Tables() {}
+
+  /**
+   * Row blocks. The tag is the id of a {@link Segment} and the time that of the commit; or the tag
+   * is the negated id, and the rows come from the segment's scan.
+   */
+  public static String getRowTable(int sourceId) {
+    return "rows-" + sourceId;
+  }
+
+  /** Encoded {@link Segment}s. A later one replaces an earlier one with its id. */
+  public static String getSegmentTable(int sourceId) {
+    return "segments-" + sourceId;
+  }
+
+  /** {@link WatermarkSample}s, in the order of their times. */
+  public static String getWatermarkTable(int sourceId) {
+    return "watermarks-" + sourceId;
+  }
+}

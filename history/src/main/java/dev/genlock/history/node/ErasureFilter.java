@@ -1,0 +1,94 @@
+package dev.genlock.history.node;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureIndex;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowProjector;
+import dev.genlock.history.file.Block;
+import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.file.Tables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies erasures to the blocks of a history, by the rules of the store nodes. Not thread-safe.
+ */
+final class ErasureFilter implements HistoryWriter.BlockFilter {
+  private final ErasureIndex erasures;
+
+  ErasureFilter(List<Erasure> records) {
+    erasures = ErasureIndex.of(records);
+  }
+
+  /** Returns whether an erasure after {@code epoch} may concern the table. */
+  boolean concernsTable(List<Source> sources, String table, long epoch) {
+    SourceDefinition source = findSource(sources, table);
+    return source != null && erasures.hasErasuresAfter(source, epoch);
+  }
+
+  /** Returns the same instance of each block that does not change. */
+  @Override
+  public List<Block> filterBlocks(List<Source> sources, String table, List<Block> blocks) {
+    if (erasures.isEmpty() || !concernsTable(sources, table, 0)) {
+      return blocks;
+    }
+    return filterRows(Objects.requireNonNull(findSource(sources, table)), blocks);
+  }
+
+  private static @Nullable SourceDefinition findSource(List<Source> sources, String table) {
+    return sources.stream()
+        .filter(source -> Tables.getRowTable(source.id()).equals(table))
+        .map(Source::definition)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<Block> filterRows(SourceDefinition source, List<Block> blocks) {
+    KeyCodec keyCodec = KeyCodec.of(source.entities());
+    RowLayout layout = RowLayout.of(source);
+    List<EntityDefinition> otherEntities =
+        source.isEventSource() ? source.requireEvents().listOtherEntities() : List.of();
+    List<Block> kept = new ArrayList<>();
+    RowBlockWriter rows = new RowBlockWriter();
+    for (Block block : blocks) {
+      byte[] bytes = block.bytes();
+      rows.clear();
+      for (RowBlockReader row = new RowBlockReader(bytes); row.next(); ) {
+        Erasure erasure = erasures.findErasure(source, keyCodec, row);
+        byte[] replacement;
+        if (erasure != null
+            && ErasureIndex.isErased(erasure, bytes, row.getRowOffset(), row.getRowLength())) {
+          replacement =
+              ErasureIndex.findPlaceholder(erasure, bytes, row.getRowOffset(), row.getRowLength());
+        } else {
+          BitSet columns = erasures.findErasedColumns(otherEntities, layout, row);
+          if (columns == null) {
+            rows.append(row.getTableId(), row);
+            continue;
+          }
+          replacement =
+              RowProjector.clearColumns(
+                  layout, bytes, row.getRowOffset(), row.getRowLength(), columns);
+        }
+        if (replacement != null) {
+          rows.append(row.getTableId(), row, replacement, 0, replacement.length);
+        }
+      }
+      if (Arrays.equals(rows.getBuffer(), 0, rows.size(), bytes, 0, bytes.length)) {
+        kept.add(block);
+      } else if (rows.size() > 0) {
+        kept.add(new Block(block.tag(), block.timeMicros(), rows.toByteArray()));
+      }
+    }
+    return kept;
+  }
+}

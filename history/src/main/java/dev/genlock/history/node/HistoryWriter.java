@@ -1,0 +1,296 @@
+package dev.genlock.history.node;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.history.file.Block;
+import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.HistoryIndex.ShardStream;
+import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.file.HistoryIndex.TableFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers blocks, and publishes them together with the log positions that they end at. Each index
+ * is created exclusively under the next number, so a node that starts later fences this one.
+ * Thread-safe.
+ */
+final class HistoryWriter {
+  /** Appends wait while the buffer is full. Another one may be in a flush. */
+  private static final long MAX_BUFFER_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  private static final int BLOCK_OVERHEAD_BYTES = 64;
+  private static final int KEPT_INDEX_COUNT = 3;
+
+  final HistoryDirectory directory;
+  private final String clusterId;
+  private final String writerId = UUID.randomUUID().toString();
+
+  // Guarded by this.
+  private Map<String, List<Block>> buffer = new HashMap<>();
+  private long bufferBytes;
+  private final Map<Integer, ShardStream> streams = new TreeMap<>();
+  private List<Source> sources;
+  private long timeMicros;
+  private int lastShardId;
+  private int lastId;
+
+  // Guarded by flushLock, which is taken first.
+  private final Object flushLock = new Object();
+  private final Map<String, List<TableFile>> tables = new TreeMap<>();
+  private final Map<String, List<Block>> unwrittenBlocks = new HashMap<>();
+  private @Nullable HistoryIndex unwrittenState;
+  private BlockFilter filter = (_, _, blocks) -> blocks;
+  private long purgedErasureEpoch;
+  private long indexNumber;
+
+  private volatile HistoryIndex published;
+
+  /** Removes erased data from the blocks of a table. */
+  interface BlockFilter {
+    List<Block> filterBlocks(List<Source> sources, String table, List<Block> blocks);
+  }
+
+  /** Another node writes the history now. */
+  static final class FencedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    FencedException(HistoryDirectory directory) {
+      super("another history node has taken over " + directory);
+    }
+  }
+
+  private HistoryWriter(HistoryDirectory directory, HistoryDirectory.Version version) {
+    this.directory = directory;
+    published = version.index();
+    indexNumber = version.number();
+    clusterId = published.clusterId();
+    sources = published.sources();
+    timeMicros = published.timeMicros();
+    lastShardId = published.lastShardId();
+    lastId = published.lastId();
+    purgedErasureEpoch = published.purgedErasureEpoch();
+    published.streams().forEach(stream -> streams.put(stream.id(), stream));
+    tables.putAll(published.tables());
+  }
+
+  /** Creates the history or takes it over. */
+  static HistoryWriter open(HistoryDirectory directory, String clusterId, long timeMicros)
+      throws IOException {
+    while (true) {
+      HistoryDirectory.Version version = directory.findNewestVersion();
+      if (version == null && !directory.listTableFiles().isEmpty()) {
+        throw invalidArgument(
+            directory + " has files in tables/ but no history index; choose another location");
+      } else if (version == null) {
+        version =
+            new HistoryDirectory.Version(
+                0,
+                new HistoryIndex(
+                    clusterId, "", timeMicros, 0, 0, 0, List.of(), List.of(), Map.of()));
+      } else if (!version.index().clusterId().equals(clusterId)) {
+        throw invalidArgument(
+            "%s holds the history of cluster %s, not of %s; choose another location"
+                .formatted(directory, version.index().clusterId(), clusterId));
+      }
+      HistoryWriter writer = new HistoryWriter(directory, version);
+      if (writer.tryPublish()) {
+        return writer;
+      }
+    }
+  }
+
+  private boolean tryPublish() throws IOException {
+    try {
+      flush();
+      return true;
+    } catch (FencedException e) {
+      return false;
+    }
+  }
+
+  HistoryIndex getPublishedIndex() {
+    return published;
+  }
+
+  synchronized int allocateId() {
+    return ++lastId;
+  }
+
+  synchronized void updateSources(List<Source> newSources, long newTimeMicros, int newLastShardId) {
+    sources = newSources;
+    timeMicros = newTimeMicros;
+    lastShardId = newLastShardId;
+  }
+
+  synchronized void awaitSpace() throws InterruptedException {
+    while (!hasSpace()) {
+      wait();
+    }
+  }
+
+  synchronized boolean hasSpace() {
+    return bufferBytes < MAX_BUFFER_BYTES;
+  }
+
+  /** Adds blocks by table and replaces streams, atomically. The caller has checked for space. */
+  synchronized void append(Map<String, List<Block>> blocks, List<ShardStream> changedStreams) {
+    blocks.forEach(
+        (table, added) -> {
+          buffer.computeIfAbsent(table, _ -> new ArrayList<>()).addAll(added);
+          added.forEach(block -> bufferBytes += BLOCK_OVERHEAD_BYTES + block.bytes().length);
+        });
+    changedStreams.forEach(stream -> streams.put(stream.id(), stream));
+    if (bufferBytes >= MAX_BUFFER_BYTES / 2) {
+      notifyAll();
+    }
+  }
+
+  /** Returns after {@code interval}, or when the buffer is half full. */
+  synchronized void awaitFlushTime(Duration interval) throws InterruptedException {
+    long endNanos = System.nanoTime() + interval.toNanos();
+    while (bufferBytes < MAX_BUFFER_BYTES / 2 && endNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
+    }
+  }
+
+  /**
+   * Publishes everything that was appended before this call. After a failure, the next call does.
+   */
+  void flush() throws IOException {
+    synchronized (flushLock) {
+      if (unwrittenState != null) {
+        writeBlocks(unwrittenState);
+      }
+      HistoryIndex state = takeBuffer();
+      unwrittenState = state;
+      writeBlocks(state);
+    }
+  }
+
+  /** Returns the index of the buffered blocks, without its files. */
+  private synchronized HistoryIndex takeBuffer() {
+    unwrittenBlocks.putAll(buffer);
+    buffer = new HashMap<>();
+    bufferBytes = 0;
+    notifyAll();
+    return new HistoryIndex(
+        clusterId,
+        writerId,
+        timeMicros,
+        lastShardId,
+        lastId,
+        0,
+        sources,
+        List.copyOf(streams.values()),
+        Map.of());
+  }
+
+  private void writeBlocks(HistoryIndex state) throws IOException {
+    Map<String, Future<TableFile>> writes = new HashMap<>();
+    unwrittenBlocks.replaceAll(
+        (table, blocks) -> filter.filterBlocks(state.sources(), table, blocks));
+    unwrittenBlocks.values().removeIf(List::isEmpty);
+    try (ExecutorService threads = Executors.newFixedThreadPool(16, Thread.ofVirtual().factory())) {
+      unwrittenBlocks.forEach(
+          (table, blocks) ->
+              writes.put(table, threads.submit(() -> directory.writeBlocks(table, blocks))));
+    }
+    Throwable failure = null;
+    for (Map.Entry<String, Future<TableFile>> write : writes.entrySet()) {
+      if (write.getValue().state() == Future.State.SUCCESS) {
+        tables.merge(
+            write.getKey(),
+            List.of(write.getValue().resultNow()),
+            (older, added) -> Stream.concat(older.stream(), added.stream()).toList());
+        unwrittenBlocks.remove(write.getKey());
+      } else {
+        failure =
+            write.getValue().state() == Future.State.FAILED
+                ? write.getValue().exceptionNow()
+                : new InterruptedException();
+      }
+    }
+    if (failure != null) {
+      throw new IOException(failure);
+    }
+    publishIndex(
+        new HistoryIndex(
+            clusterId,
+            writerId,
+            state.timeMicros(),
+            state.lastShardId(),
+            state.lastId(),
+            purgedErasureEpoch,
+            state.sources(),
+            state.streams(),
+            new TreeMap<>(tables)));
+    unwrittenState = null;
+  }
+
+  private void publishIndex(HistoryIndex index) throws IOException {
+    while (!directory.createIndex(indexNumber + 1, index)) {
+      // A request that failed here may have succeeded in S3.
+      if (!directory.readIndex(indexNumber + 1).writerId().equals(writerId)) {
+        throw new FencedException(directory);
+      }
+      indexNumber++;
+    }
+    // After a long pause, the number can be free because a successor has deleted its old indexes.
+    List<Long> numbers = directory.listIndexNumbers();
+    if (numbers.getLast() > indexNumber + 1) {
+      throw new FencedException(directory);
+    }
+    indexNumber++;
+    published = index;
+    for (long number : numbers.subList(0, Math.max(0, numbers.size() - KEPT_INDEX_COUNT))) {
+      directory.deleteIndex(number);
+    }
+  }
+
+  /** Applies {@code newFilter} to every block that is not in a file yet. */
+  void setFilter(BlockFilter newFilter) {
+    synchronized (flushLock) {
+      filter = newFilter;
+    }
+  }
+
+  /** The next index has {@code replacement} instead of the consecutive {@code files}. */
+  void replaceFiles(String table, List<TableFile> files, TableFile replacement) {
+    synchronized (flushLock) {
+      List<TableFile> all = new ArrayList<>(Objects.requireNonNull(tables.get(table)));
+      int start = all.indexOf(files.getFirst());
+      all.subList(start, start + files.size()).clear();
+      all.add(start, replacement);
+      tables.put(table, List.copyOf(all));
+    }
+  }
+
+  /** Returns the files of the next index. */
+  Map<String, List<TableFile>> listFiles() {
+    synchronized (flushLock) {
+      return new TreeMap<>(tables);
+    }
+  }
+
+  void recordPurge(long erasureEpoch) {
+    synchronized (flushLock) {
+      purgedErasureEpoch = erasureEpoch;
+    }
+  }
+}

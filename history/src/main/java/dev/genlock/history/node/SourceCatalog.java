@@ -1,0 +1,172 @@
+package dev.genlock.history.node;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.Watermark;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.file.Tables;
+import dev.genlock.history.file.WatermarkSample;
+import dev.genlock.protocol.serving.ClientReply;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The node's copy of the cluster's sources and keyspaces. It records the sources and their
+ * watermarks. Thread-safe.
+ */
+final class SourceCatalog {
+  private final HistoryWriter writer;
+  private final Map<Integer, WatermarkSample> lastSamples = new HashMap<>();
+  private Map<Integer, Source> sources = new TreeMap<>();
+  private ClientReply.SourceLayout layout =
+      new ClientReply.SourceLayout(List.of(), List.of(), 0, 0);
+  private final Set<Integer> initialShardIds = new HashSet<>();
+  private final Set<Integer> knownKeyspaceIds = new HashSet<>();
+  private long epoch = -1;
+  private long timeMicros;
+  private int lastShardId;
+
+  SourceCatalog(HistoryWriter writer) {
+    this.writer = writer;
+    HistoryIndex index = writer.getPublishedIndex();
+    index.sources().forEach(source -> sources.put(source.id(), source));
+    index.sources().forEach(source -> knownKeyspaceIds.add(source.keyspaceId()));
+    timeMicros = index.timeMicros();
+    lastShardId = index.lastShardId();
+  }
+
+  synchronized long getEpoch() {
+    return epoch;
+  }
+
+  synchronized ClientReply.SourceLayout getLayout() {
+    return layout;
+  }
+
+  /** Returns all sources that the node has seen by id, once it has seen {@code minEpoch}. */
+  synchronized Map<Integer, Source> awaitSources(long minEpoch) throws InterruptedException {
+    while (epoch < minEpoch) {
+      wait();
+    }
+    return sources;
+  }
+
+  /**
+   * Returns whether the shard is known to be as old as its keyspace, so that its log has every
+   * write.
+   */
+  synchronized boolean isInitialShard(int shardId) {
+    return initialShardIds.contains(shardId);
+  }
+
+  /** Returns the keyspace's newest forced recovery epoch. */
+  synchronized long getRecoveryEpoch(int keyspaceId) {
+    return layout.keyspaces().stream()
+        .filter(keyspace -> keyspace.id() == keyspaceId)
+        .mapToLong(Keyspace::forcedRecoveryEpoch)
+        .max()
+        .orElse(0);
+  }
+
+  synchronized void applyReply(ClientReply.Sources reply) {
+    if (reply.epoch() < epoch) {
+      return;
+    }
+    if (reply.layout() != null) {
+      layout = reply.layout();
+      updateSources();
+      updateShards();
+    }
+    epoch = reply.epoch();
+    timeMicros = Math.max(timeMicros, reply.timeMicros());
+    writer.updateSources(List.copyOf(sources.values()), timeMicros, lastShardId);
+    if (writer.hasSpace()) {
+      recordWatermarks(reply.watermarks());
+    }
+    notifyAll();
+  }
+
+  private void updateSources() {
+    Map<Integer, Source> updated = new TreeMap<>();
+    sources.forEach(
+        (id, known) ->
+            updated.put(
+                id,
+                new Source(
+                    id,
+                    known.number(),
+                    known.keyspaceId(),
+                    known.definition(),
+                    known.startMicros(),
+                    Math.min(known.endMicros(), timeMicros))));
+    for (SourceGeneration source : layout.sources()) {
+      Source known = sources.get(source.id());
+      updated.put(
+          source.id(),
+          new Source(
+              source.id(),
+              source.number(),
+              source.keyspaceId(),
+              source.definition(),
+              known == null ? timeMicros : known.startMicros(),
+              Long.MAX_VALUE));
+    }
+    sources = updated;
+  }
+
+  /** Shard ids are consecutive, so a reshard that has ended unseen leaves a hole in them. */
+  private void updateShards() {
+    Set<Integer> shardIds = new HashSet<>();
+    for (Keyspace keyspace : layout.keyspaces()) {
+      shardIds.addAll(keyspace.shardIds());
+      shardIds.addAll(keyspace.reshard() == null ? List.of() : keyspace.reshard().idleShardIds());
+    }
+    int firstMissingId = lastShardId + 1;
+    while (shardIds.contains(firstMissingId)) {
+      firstMissingId++;
+    }
+    for (Keyspace keyspace : layout.keyspaces()) {
+      boolean isSwitched =
+          keyspace.reshard() != null && keyspace.reshard().phase() == Reshard.Phase.SWITCHED;
+      if (!knownKeyspaceIds.contains(keyspace.id())
+          && !isSwitched
+          && Collections.max(keyspace.shardIds()) < firstMissingId
+          && Collections.min(keyspace.shardIds()) > lastShardId) {
+        initialShardIds.addAll(keyspace.shardIds());
+      }
+      knownKeyspaceIds.add(keyspace.id());
+    }
+    lastShardId = shardIds.stream().reduce(lastShardId, Math::max);
+  }
+
+  private void recordWatermarks(List<Watermark> watermarks) {
+    Map<Integer, Watermark> byVersionId = new HashMap<>();
+    watermarks.forEach(watermark -> byVersionId.put(watermark.tableId(), watermark));
+    for (SourceGeneration source : layout.sources()) {
+      for (DataVersion version : source.dataVersions()) {
+        Watermark watermark = byVersionId.get(version.tableId());
+        WatermarkSample last = lastSamples.get(version.tableId());
+        if (watermark != null
+            && (last == null
+                || !last.watermark().equals(watermark)
+                || timeMicros - last.timeMicros() > WatermarkSample.INTERVAL_MICROS)) {
+          WatermarkSample sample =
+              new WatermarkSample(
+                  timeMicros, watermark, source.getRetentionFloorMicros(timeMicros));
+          lastSamples.put(version.tableId(), sample);
+          writer.append(
+              Map.of(Tables.getWatermarkTable(source.id()), List.of(sample.toBlock())), List.of());
+        }
+      }
+    }
+    lastSamples.keySet().retainAll(byVersionId.keySet());
+  }
+}

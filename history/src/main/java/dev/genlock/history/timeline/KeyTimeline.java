@@ -1,0 +1,194 @@
+package dev.genlock.history.timeline;
+
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.history.file.Block;
+import dev.genlock.history.file.Segment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a source served for one entity key, at and around the times for which it was read.
+ *
+ * <p>Between two spans nothing was recorded. Within one data version, a key's rows only advance in
+ * their order, so a key that has the same rows on both sides had them throughout.
+ */
+public final class KeyTimeline {
+  /**
+   * The result of {@link #findRow} for a time that the history does not cover. It is no valid row.
+   */
+  public static final byte[] UNKNOWN_ROW = {};
+
+  private final SourceTimeline.Query query;
+  private final List<Span> spans;
+  private final List<Long> times = new ArrayList<>(2);
+  private final Map<Integer, SpanRows> rowsBySegmentId = HashMap.newHashMap(1);
+
+  /** The events from which a lookup's windows are computed, and the segment that they are from. */
+  public record Events(List<RowVersion> versions, Segment segment) {}
+
+  KeyTimeline(SourceTimeline.Query query, List<Span> spans) {
+    this.query = query;
+    this.spans = spans;
+  }
+
+  void addTime(long timeMicros) {
+    times.add(timeMicros);
+    int firstIndex =
+        findSpanIndex(timeMicros - query.marginMicros()) - (query.marginMicros() > 0 ? 1 : 0);
+    int lastIndex = findSpanIndex(timeMicros + query.marginMicros());
+    if (lastIndex >= 0 && spans.get(lastIndex).endMicros() < timeMicros + query.marginMicros()) {
+      lastIndex++;
+    }
+    for (int index = Math.max(0, firstIndex);
+        index <= Math.min(lastIndex, spans.size() - 1);
+        index++) {
+      Span span = spans.get(index);
+      rowsBySegmentId.computeIfAbsent(span.segment().id(), _ -> new SpanRows(span));
+    }
+  }
+
+  /** Must follow the last {@link #addTime}. Returns the rows that the lookups need, still empty. */
+  Collection<SpanRows> prepareSpans() {
+    Collections.sort(times);
+    return rowsBySegmentId.values();
+  }
+
+  /**
+   * Keeps the row at the reader's position if a lookup may need it. Returns the bytes that it adds.
+   */
+  long addRow(Block block, RowBlockReader row, byte[] entityKey) {
+    SpanRows rows = rowsBySegmentId.get(Math.abs(block.tag()));
+    byte[] bytes = block.bytes();
+    byte[] key = entityKey;
+    if (rows == null) {
+      return 0;
+    }
+    if (query.hasEvents()) {
+      long eventMicros = RowHeader.getEventTimeMicros(bytes, row.getRowOffset());
+      if (times.getFirst() - query.marginMicros() - eventMicros >= query.lookbackMicros()
+          || eventMicros - times.getLast() > 2 * TimeLimits.MAX_FUTURE_MICROS) {
+        return 0;
+      }
+      key = Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset());
+    }
+    RowVersion version =
+        new RowVersion(
+            block.tag() < 0 ? Long.MIN_VALUE : block.timeMicros(),
+            key,
+            Arrays.copyOfRange(bytes, row.getRowOffset(), row.getEndOffset()));
+    if (block.tag() < 0) {
+      rows.addScannedRow(version);
+      return estimateBytes(version);
+    }
+    List<RowVersion> versions = rows.versions;
+    versions.add(version);
+    // A lookup needs the versions within its margin, and the two before them.
+    int index = versions.size() - 3;
+    return !query.hasEvents()
+            && index > 0
+            && !hasTimeBetween(
+                versions.get(index).timeMicros() - query.marginMicros(),
+                version.timeMicros() + query.marginMicros())
+        ? estimateBytes(version) - estimateBytes(versions.remove(index))
+        : estimateBytes(version);
+  }
+
+  private static long estimateBytes(RowVersion version) {
+    return 80L + version.key().length + version.row().length;
+  }
+
+  private boolean hasTimeBetween(long minMicros, long maxMicros) {
+    int index = SortedLists.findLastIndex(times, Long::longValue, maxMicros);
+    return index >= 0 && times.get(index) >= minMicros;
+  }
+
+  void finish() {
+    rowsBySegmentId.values().forEach(rows -> rows.finish(query.hasEvents()));
+  }
+
+  /** Returns the key's row or tombstone, null if it had none, or {@link #UNKNOWN_ROW}. */
+  public byte @Nullable [] findRow(long timeMicros) {
+    SpanRows rows = findRows(timeMicros);
+    RowVersion version = rows == null ? null : rows.findVersion(timeMicros);
+    return version != null
+        ? version.row()
+        : rows != null && rows.isKnown(timeMicros) ? null : UNKNOWN_ROW;
+  }
+
+  /**
+   * Returns the versions of the key's events in {@link RowVersion#EVENT_ORDER}, of which those
+   * committed by {@code timeMicros} were served then; null if the history does not cover that time.
+   */
+  public @Nullable Events findEvents(long timeMicros) {
+    SpanRows rows = findRows(timeMicros);
+    return rows != null && rows.isKnown(timeMicros)
+        ? new Events(rows.versions, rows.span.segment())
+        : null;
+  }
+
+  /**
+   * Returns the times in a period at which the key's rows may have changed, and the last one before
+   * it.
+   */
+  public NavigableSet<Long> listChangeTimes(long minMicros, long maxMicros) {
+    TreeSet<Long> changeTimes = new TreeSet<>();
+    for (SpanRows rows : rowsBySegmentId.values()) {
+      changeTimes.add(rows.span.getStartMicros());
+      changeTimes.add(rows.span.endMicros() + 1);
+      rows.versions.forEach(version -> changeTimes.add(version.timeMicros()));
+    }
+    changeTimes.remove(Long.MIN_VALUE);
+    return changeTimes.subSet(
+        Objects.requireNonNullElse(changeTimes.lower(minMicros), minMicros), true, maxMicros, true);
+  }
+
+  private @Nullable SpanRows findRows(long timeMicros) {
+    int index = findSpanIndex(timeMicros);
+    SpanRows rows = getRows(index);
+    if (rows == null || timeMicros <= rows.span.endMicros()) {
+      return rows;
+    }
+    SpanRows next = getRows(index + 1);
+    if (next == null
+        || !rows.span.isContinuedBy(next.span)
+        || !next.isKnown(next.span.getStartMicros())) {
+      return null;
+    }
+    Map<ByteBuffer, ByteBuffer> before = rows.collectRows(timeMicros);
+    // Any other row that was served in between would have been found, unless it has expired since.
+    long removedBeforeMicros =
+        query
+            .source()
+            .definition()
+            .computeRetentionFloorMicros(
+                next.span.segment().scanEndMicros() - LeaseTimes.FENCE_NANOS / 1000);
+    boolean mayHaveExpired =
+        removedBeforeMicros != Long.MIN_VALUE
+            && timeMicros - removedBeforeMicros < query.lookbackMicros()
+            && (query.hasEvents() || before.isEmpty());
+    return !mayHaveExpired && before.equals(next.collectRows(Long.MIN_VALUE)) ? rows : null;
+  }
+
+  private @Nullable SpanRows getRows(int spanIndex) {
+    return spanIndex < 0 || spanIndex >= spans.size()
+        ? null
+        : rowsBySegmentId.get(spans.get(spanIndex).segment().id());
+  }
+
+  private int findSpanIndex(long timeMicros) {
+    return SortedLists.findLastIndex(spans, Span::getStartMicros, timeMicros);
+  }
+}

@@ -1,0 +1,207 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
+import dev.genlock.core.row.DerivedColumns;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.TableCommand;
+import dev.genlock.store.state.TableIds;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Gives a primary's committed entries to the history node. A checkpoint may remove them from the
+ * disk at any time, so the entries that the node has not read yet stay in memory, within a budget.
+ * No commit or checkpoint waits for it: a node that falls further behind must scan the tables.
+ */
+public final class ChangeReader {
+  /** For all shards of a loop. */
+  private static final long MAX_RETAINED_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+  private static final long IDLE_TIMEOUT_NANOS = 30_000_000_000L;
+
+  private final ShardReplica replica;
+  private final ReplicaContext context;
+
+  /** The newest committed entries, without a hole. */
+  private final ArrayDeque<LogEntry> retained = new ArrayDeque<>();
+
+  private boolean isRetaining;
+  private long lastReadNanos;
+  private long diskVersion;
+
+  ChangeReader(ShardReplica replica, ReplicaContext context) {
+    this.replica = replica;
+    this.context = context;
+  }
+
+  /** The replica must lead its shard. {@code reply} runs once, unless the disk fails. */
+  public void readChanges(ClientRequest.ReadChanges request, Consumer<ClientReply.Changes> reply) {
+    Roster roster = replica.getRoster();
+    Keyspace keyspace = context.session.getImage().keyspaces().get(roster.keyspaceId());
+    if (keyspace == null || !keyspace.shardIds().contains(roster.shardId())) {
+      throw new GenlockException(
+          ErrorCode.NOT_PRIMARY, "shard " + roster.shardId() + " serves no keys");
+    }
+    ShardLog log = replica.getLog();
+    if (diskVersion != log.getDiskVersion()) {
+      diskVersion = log.getDiskVersion();
+      close();
+    }
+    isRetaining = true;
+    lastReadNanos = context.loop.getNanoTime();
+    long afterIndex = request.afterIndex();
+    if (afterIndex < 0
+        || afterIndex > log.getCommitIndex()
+        || request.forcedRecoveryEpoch() != roster.forcedRecoveryEpoch()) {
+      reply.accept(describeEnd(false, List.of(), true));
+      return;
+    }
+    releaseEntries(afterIndex);
+    long firstRetainedIndex = log.getCommitIndex() - retained.size() + 1;
+    if (afterIndex + 1 == firstRetainedIndex) {
+      reply.accept(convertEntries(request, retained));
+      return;
+    }
+    ClientReply.Changes restart = describeEnd(false, List.of(), true);
+    long version = diskVersion;
+    context.disk.readEntries(
+        roster.shardId(),
+        afterIndex + 1,
+        firstRetainedIndex - 1,
+        context.limits.catchUpBytes(),
+        entries -> {
+          if (entries.isEmpty() || version != log.getDiskVersion()) {
+            reply.accept(restart);
+          } else {
+            reply.accept(convertPage(request, entries.stream().map(LogEntry::new).toList()));
+          }
+        });
+  }
+
+  void recordEntry(LogEntry entry) {
+    if (isRetaining) {
+      retained.add(entry);
+      context.retainedChangeBytes += entry.getBytes().length;
+      while (context.retainedChangeBytes > MAX_RETAINED_BYTES && !retained.isEmpty()) {
+        releaseEntries(retained.getFirst().getIndex());
+      }
+    }
+  }
+
+  void tick() {
+    if (isRetaining && context.loop.getNanoTime() - lastReadNanos > IDLE_TIMEOUT_NANOS) {
+      close();
+    }
+  }
+
+  void close() {
+    isRetaining = false;
+    releaseEntries(Long.MAX_VALUE);
+  }
+
+  private void releaseEntries(long lastIndex) {
+    while (!retained.isEmpty() && retained.getFirst().getIndex() <= lastIndex) {
+      context.retainedChangeBytes -= retained.removeFirst().getBytes().length;
+    }
+  }
+
+  private ClientReply.Changes convertEntries(
+      ClientRequest.ReadChanges request, Collection<LogEntry> entries) {
+    List<LogEntry> page = new ArrayList<>();
+    long byteCount = 0;
+    for (LogEntry entry : entries) {
+      if (byteCount >= context.limits.catchUpBytes()) {
+        return convertPage(request, page);
+      }
+      page.add(entry);
+      byteCount += entry.getBytes().length;
+    }
+    return describeEnd(true, listCommits(page), request.needsVersionIds());
+  }
+
+  /** Converts entries, at least one, that others may follow. */
+  private ClientReply.Changes convertPage(
+      ClientRequest.ReadChanges request, List<LogEntry> entries) {
+    return new ClientReply.Changes(
+        context.session.getImage().epoch(),
+        entries.getLast().getIndex(),
+        request.forcedRecoveryEpoch(),
+        true,
+        false,
+        entries.getLast().getTimeMicros() + getDelayMicros(),
+        listCommits(entries),
+        Map.of());
+  }
+
+  private ClientReply.Changes describeEnd(
+      boolean isContinuous, List<ClientReply.Commit> commits, boolean needsVersionIds) {
+    ShardLog log = replica.getLog();
+    long timeMicros = context.session.getClusterTimeMicros();
+    for (LogEntry entry : log.getEntriesAfter(log.getCommitIndex())) {
+      // An entry that only establishes a term has no time.
+      if (entry.getTimeMicros() > 0) {
+        timeMicros = Math.min(timeMicros, entry.getTimeMicros() - 1);
+      }
+    }
+    Map<Integer, Integer> versionIds = new TreeMap<>();
+    if (needsVersionIds) {
+      replica
+          .getState()
+          .getSources()
+          .forEach(table -> versionIds.put(table.getId(), table.getVersionId()));
+    }
+    return new ClientReply.Changes(
+        context.session.getImage().epoch(),
+        log.getCommitIndex(),
+        replica.getRoster().forcedRecoveryEpoch(),
+        isContinuous,
+        true,
+        timeMicros + getDelayMicros(),
+        commits,
+        versionIds);
+  }
+
+  private List<ClientReply.Commit> listCommits(List<LogEntry> entries) {
+    List<ClientReply.Commit> commits = new ArrayList<>();
+    RowBlockWriter rows = new RowBlockWriter();
+    for (LogEntry entry : entries) {
+      rows.clear();
+      for (RowBlockReader row = entry.readSourceRows(); row.next(); ) {
+        if (TableIds.isServed(row.getTableId()) && row.getRowLength() > 0) {
+          DerivedColumns.appendSourceRow(row, rows);
+        }
+      }
+      List<Integer> switchedIds =
+          IntStream.range(0, entry.getCommandCount())
+              .mapToObj(entry::getCommand)
+              .filter(command -> command.kind() == TableCommand.Kind.SWITCH_VERSION)
+              .map(TableCommand::tableId)
+              .toList();
+      if (rows.size() > 0 || !switchedIds.isEmpty()) {
+        commits.add(
+            new ClientReply.Commit(
+                entry.getTimeMicros() + getDelayMicros(), rows.toByteArray(), switchedIds));
+      }
+    }
+    return commits;
+  }
+
+  /** Returns the least time from an entry's creation until a read can return its rows. */
+  private long getDelayMicros() {
+    return replica.getRoster().isDelayed() ? DelayTimes.DELAY_NANOS / 1000 : 0;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.genlock.training.join;
+
+import dev.genlock.core.definition.Fingerprints;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Watermark;
+import dev.genlock.core.row.EventKey;
+import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.timeline.KeyTimeline;
+import dev.genlock.history.timeline.RowVersion;
+import dev.genlock.history.timeline.SourceTimeline;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Joins lookups to what one source served at their times, according to a history node's files. */
+final class RecordedJoin {
+  private final SourceDefinition source;
+  private final SourceTimeline timeline;
+  private final KeyTimeline[] keys;
+  private final IntToLongFunction getTimeMicros;
+
+  /** {@code lookbackMicros} is an age at which no row or event has an effect. */
+  RecordedJoin(
+      HistoryDirectory directory,
+      SourceUse use,
+      long lookbackMicros,
+      int lookupCount,
+      IntFunction<byte[]> getKey,
+      IntToLongFunction getTimeMicros)
+      throws IOException {
+    source = use.definition();
+    this.getTimeMicros = getTimeMicros;
+    long lastMicros =
+        IntStream.range(0, lookupCount).mapToLong(getTimeMicros).max().orElse(Long.MIN_VALUE);
+    int number = use.name().number();
+    HistoryIndex index =
+        directory.awaitIndex(
+            lastMicros,
+            next -> {
+              Source recorded = findSource(next, source, number);
+              return recorded == null ? next.timeMicros() : next.computeRecordedMicros(recorded);
+            });
+    Source recorded = findSource(index, source, number);
+    if (recorded == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "the history in %s has no source with the definition of %s; give its files as --source"
+              .formatted(directory, use.name()));
+    }
+    timeline =
+        new SourceTimeline(directory, index, new SourceTimeline.Query(recorded, lookbackMicros, 0));
+    keys = new KeyTimeline[lookupCount];
+    Arrays.setAll(
+        keys,
+        lookup -> timeline.addLookup(getKey.apply(lookup), getTimeMicros.applyAsLong(lookup)));
+    timeline.readRows();
+  }
+
+  /** A manifest from another cluster may have another {@code number} for the same definition. */
+  static @Nullable Source findSource(HistoryIndex index, SourceDefinition definition, int number) {
+    String fingerprint = Fingerprints.compute(definition);
+    return index.sources().stream()
+        .filter(
+            source ->
+                source.definition().name().equals(definition.name())
+                    && Fingerprints.compute(source.definition()).equals(fingerprint))
+        .max(
+            Comparator.comparing((Source source) -> source.number() == number)
+                .thenComparingInt(Source::number))
+        .orElse(null);
+  }
+
+  long getRowCount() {
+    return timeline.getRowCount();
+  }
+
+  List<byte @Nullable []> findRows(int firstLookup, int rowCount) {
+    byte[] @Nullable [] rows = new byte[rowCount][];
+    Arrays.setAll(
+        rows, row -> keys[firstLookup + row].findRow(getTimeMicros.applyAsLong(firstLookup + row)));
+    return Arrays.asList(rows);
+  }
+
+  /** Like {@link AggregateJoin#computeRows}, with {@link KeyTimeline#UNKNOWN_ROW} in gaps. */
+  List<byte @Nullable []> computeRows(
+      AggregateJoin join, long maxStalenessMicros, int firstLookup, int rowCount) {
+    byte[] @Nullable [] rows = new byte[rowCount][];
+    Arrays.fill(rows, KeyTimeline.UNKNOWN_ROW);
+    Map<KeyTimeline, List<Integer>> lookupsByKey =
+        IntStream.range(firstLookup, firstLookup + rowCount)
+            .boxed()
+            .collect(Collectors.groupingBy(lookup -> keys[lookup]));
+    Queue<AggregateJoin.Sweeper> idleSweepers = new ConcurrentLinkedQueue<>();
+    lookupsByKey.entrySet().parallelStream()
+        .forEach(
+            entry -> {
+              AggregateJoin.Sweeper sweeper =
+                  Objects.requireNonNullElseGet(idleSweepers.poll(), join::createSweeper);
+              List<Integer> lookups = entry.getValue();
+              lookups.sort(Comparator.comparingLong(getTimeMicros::applyAsLong));
+              int segmentId = 0;
+              for (int lookup : lookups) {
+                long timeMicros = getTimeMicros.applyAsLong(lookup);
+                KeyTimeline.Events events = entry.getKey().findEvents(timeMicros);
+                Watermark watermark =
+                    events == null
+                        ? null
+                        : timeline.findWatermark(
+                            events.segment().versionId(), timeMicros, maxStalenessMicros);
+                if (events == null || watermark == null) {
+                  continue;
+                }
+                if (events.segment().id() != segmentId) {
+                  segmentId = events.segment().id();
+                  sweeper.startKey(convertEvents(source, events.versions()), lookups.size());
+                }
+                rows[lookup - firstLookup] =
+                    sweeper.computeRow(
+                        timeMicros, watermark.completeSinceMicros(), watermark.watermarkMicros());
+              }
+              idleSweepers.add(sweeper);
+            });
+    return Arrays.asList(rows);
+  }
+
+  static List<EventIndex.Version> convertEvents(
+      SourceDefinition source, List<RowVersion> versions) {
+    ValueType idType =
+        source.columns().get(source.findColumnIndex(source.requireEvents().idField())).type();
+    List<EventIndex.Version> converted = new ArrayList<>(versions.size());
+    for (RowVersion version : versions) {
+      converted.add(
+          EventIndex.Version.create(
+              version.row(),
+              EventKey.decodeId(idType, version.key(), 0, version.key().length),
+              converted.size(),
+              version.timeMicros()));
+    }
+    return converted;
+  }
+}
