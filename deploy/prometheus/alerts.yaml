@@ -63,6 +63,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A rollback of {{ $labels.deployment }} would be refused: {{ $labels.reason }}"}
+      - alert: GenlockWatchExceeded
+        expr: max by (deployment, state) (genlock_deployment_watch{state=~"ROLLED_BACK|ROLLBACK_REFUSED"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The last promotion of {{ $labels.deployment }} served too many missing values: {{ $labels.state }}"}
       - alert: GenlockStaleRateHigh
         expr: >
           sum(rate(genlock_gateway_read_stale_rows_total[5m]))

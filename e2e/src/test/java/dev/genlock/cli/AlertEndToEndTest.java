@@ -67,7 +67,8 @@ class AlertEndToEndTest {
 
         cluster.getProcesses().killNode("registry-1");
         // The gateway exports no status without a registry. An increase alerts for 15 minutes.
-        firingAlerts.removeAll(List.of("GenlockSourceLagging", "GenlockRollbackUnavailable"));
+        firingAlerts.removeAll(
+            List.of("GenlockSourceLagging", "GenlockRollbackUnavailable", "GenlockWatchExceeded"));
         expectAlerts("GenlockNodeDown", "GenlockNoRegistryLeader", "GenlockStatusUnavailable");
 
         // The last store node is no majority of the lease delegates.
@@ -142,7 +143,10 @@ class AlertEndToEndTest {
   private void causeDataFaults(GenlockClient client) throws IOException {
     cluster.runForJson(
         "push", "prep_stats@1", formatRow(7, Instant.now().minus(Duration.ofHours(3)), 60));
-    cluster.runForJson("get", "eta", cluster.applyView("prep", "min"), "restaurant_id=7");
+    Path manifest = cluster.applyView("prep", "min");
+    cluster.runForJson(
+        "promote", "eta", manifest, "--model=v2", "--watch=10m", "--max-missing-fraction=0");
+    cluster.runForJson("get", "eta", manifest, "restaurant_id=7");
     cluster.runForJson("generation", "stop", "prep@1", "--force");
 
     Path definitions = cluster.writeDefinitions("late", "s");
@@ -156,7 +160,11 @@ class AlertEndToEndTest {
     try (WriterSession session = client.openSession(writer, "job")) {
       session.checkpoint(Map.of("0", 1L), null);
     }
-    expectAlerts("GenlockStaleRateHigh", "GenlockRollbackUnavailable", "GenlockSourceLagging");
+    expectAlerts(
+        "GenlockWatchExceeded",
+        "GenlockStaleRateHigh",
+        "GenlockRollbackUnavailable",
+        "GenlockSourceLagging");
 
     // The lag alert shows that the source was scraped with 0 rejected records.
     try (WriterSession session = client.openSession(writer, "job")) {

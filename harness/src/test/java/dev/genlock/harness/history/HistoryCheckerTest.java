@@ -19,9 +19,11 @@ import dev.genlock.harness.history.Operation.SessionCall.Kind;
 import dev.genlock.harness.history.Operation.Write;
 import dev.genlock.harness.history.Violation.Promise;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -346,6 +348,28 @@ class HistoryCheckerTest {
     assertThat(check()).isEmpty();
     read(8, 9, "either", 30, missing());
     assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void reportsAutomaticRollbackWithoutReadsOrAfterTheWatchWasEnded() {
+    change(
+        4,
+        20,
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", "either"), null, null, Duration.ofSeconds(9), 0.1));
+    Admin rollback =
+        new Admin(new AdminRequest.Rollback(DEPLOYMENTS, null, null, false), 30, List.of(), null);
+    operations.add(
+        new Operation(
+            HistoryReply.REGISTRY_CALLER, 4_000_000_000L, 12_000_000_000L, rollback, null));
+    assertThat(check()).containsExactly(Promise.WATCH);
+    read(6, 7, "either", 20, missing());
+    assertThat(check()).isEmpty();
+    change(
+        8,
+        25,
+        new AdminRequest.PromoteDeployments(Map.of("eta", "either"), null, "v2", null, null));
+    assertThat(check()).containsExactly(Promise.WATCH);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -17,6 +18,7 @@ import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -77,6 +79,22 @@ class RestoredCatalogTest extends RestoreFixture {
     target.call(createRollback("eta"), options);
 
     assertThat(target.getActiveManifest("eta")).isEqualTo(getActiveManifest("eta"));
+  }
+
+  @Test
+  void modelVersionsAndARunningWatchAreRestored() {
+    Map<String, String> manifestIds = Map.of("eta", getActiveManifest("eta"));
+    call(new AdminRequest.PromoteDeployments(manifestIds, 0.0, "v1", null, null));
+    call(new AdminRequest.PromoteDeployments(manifestIds, 0.0, "v2", Duration.ofMinutes(5), 0.1));
+    restoreCatalog(target, exportCatalog(this));
+    assertThat(target.host.getImage().deployments().get("eta").findActiveWatch()).isNotNull();
+
+    target.advanceTime(Duration.ofMinutes(6));
+
+    assertThat(target.host.getImage().deployments().get("eta").watch().state())
+        .isEqualTo(PromotionWatch.State.UNREAD);
+    assertThat(target.call(createRollback("eta")).deployments().getFirst().activeModel())
+        .isEqualTo("v1");
   }
 
   @Test

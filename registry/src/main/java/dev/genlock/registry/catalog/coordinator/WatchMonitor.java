@@ -8,6 +8,7 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.catalog.machine.Operation;
+import dev.genlock.registry.catalog.rollout.KeyGate;
 import dev.genlock.registry.catalog.rollout.WatchJudge;
 import dev.genlock.registry.catalog.rollout.WatchManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -181,8 +182,20 @@ final class WatchMonitor {
                     WatchManager.findWatch(editor, name, epoch, PromotionWatch.State.ROLLING_BACK)
                         != null)
             .toList();
-    return RolloutHandlers.planRound(
-        editor, WatchManager.createRollback(remainingNames, epoch), new HashMap<>());
+    ComparisonWait.Round round =
+        RolloutHandlers.planRound(
+            editor, WatchManager.createRollback(remainingNames, epoch), new HashMap<>());
+    // One deployment's final refusal must not end the wait of another, whose target is only behind.
+    return new ComparisonWait.Round(
+        round.scope(),
+        round
+            .listRefusals()
+            .andThen(
+                refusals ->
+                    refusals.stream()
+                        .filter(
+                            refusal -> KeyGate.isBehind(refusal) || refusal.code().isRetryable())
+                        .toList()));
   }
 
   private List<Deployment> listDeployments(PromotionWatch.State state) {
