@@ -43,12 +43,15 @@ final class WatchReporter {
     this.linkFinder = linkFinder;
   }
 
-  /** Counts the stored values of a successful call, if its route is watched. */
+  /**
+   * Counts the stored values of a successful call, if its route is watched. The call's epoch may
+   * precede the promotion's, because a node answers an unchanged route without waiting for the
+   * newer epoch.
+   */
   void recordSuccess(ReadCall call, RoutePlan plan, byte[] rowStatuses, long nowNanos) {
     RouteState route = call.binding.route.state;
     RouteState.Watch watch = route.watch();
     if (watch == null
-        || call.epoch < watch.epoch()
         || plan.routeId != route.routeId()
         || nowNanos / 1000 + call.clusterTimeOffsetMicros >= watch.endMicros()) {
       return;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each rollback by the registry undid a promotion whose watch no later command had
@@ -24,12 +25,12 @@ final class WatchChecker {
   }
 
   void check() {
-    Map<String, Long> lastStepEpochs = new HashMap<>();
+    Map<String, RouteTimeline.Change> lastPromotions = new HashMap<>();
     for (RouteTimeline.Change change : timeline.getChanges()) {
       if (change.operation().caller().equals(HistoryReply.REGISTRY_CALLER)
           && change.call().request() instanceof AdminRequest.Rollback rollback) {
         for (String name : Objects.requireNonNull(rollback.deployments())) {
-          checkRollback(change, name, lastStepEpochs.getOrDefault(name, 0L));
+          checkRollback(change, name, lastPromotions.get(name));
         }
       }
       change
@@ -38,21 +39,21 @@ final class WatchChecker {
           .forEach(
               (name, after) -> {
                 if (after.steps().size() > change.before().getDeployment(name).steps().size()) {
-                  lastStepEpochs.put(name, change.call().epoch());
+                  lastPromotions.put(name, change);
                 }
               });
     }
   }
 
-  private void checkRollback(RouteTimeline.Change change, String deployment, long promotionEpoch) {
-    if (change.before().getDeployment(deployment).watchedIds().isEmpty()) {
+  private void checkRollback(
+      RouteTimeline.Change change, String deployment, RouteTimeline.@Nullable Change promotion) {
+    if (promotion == null || change.before().getDeployment(deployment).watchedIds().isEmpty()) {
       report.accept(
           new Violation(
               Violation.Promise.WATCH, deployment + " was not watched", change.operation()));
       return;
     }
-    Set<String> watchedIds =
-        timeline.getStateAt(promotionEpoch).getDeployment(deployment).watchedIds();
+    Set<String> watchedIds = promotion.after().getDeployment(deployment).watchedIds();
     boolean wasRead =
         history.operations().stream()
             .anyMatch(
@@ -60,15 +61,15 @@ final class WatchChecker {
                     operation.call() instanceof Operation.Read read
                         && read.deployment().equals(deployment)
                         && watchedIds.contains(read.manifestId())
+                        && !history.isBefore(
+                            operation.completeNanos(), promotion.operation().invokeNanos())
                         // A client counts a read even if its caller then gives up on it.
-                        && (!operation.succeeded()
-                            || (read.epoch() >= promotionEpoch
-                                && read.epoch() < change.call().epoch())));
+                        && (!operation.succeeded() || read.epoch() < change.call().epoch()));
     if (!wasRead) {
       report.accept(
           new Violation(
               Violation.Promise.WATCH,
-              deployment + " was not read after epoch " + promotionEpoch,
+              deployment + " was not read after epoch " + promotion.call().epoch(),
               change.operation()));
     }
   }

@@ -68,7 +68,9 @@ public record RouteState(
         watch);
   }
 
-  /** The reads to count: those from {@code epoch} on that finish before {@code endMicros}. */
+  /**
+   * The promotion at {@code epoch}, for which the reads that finish before {@code endMicros} count.
+   */
   public record Watch(long epoch, long endMicros) {}
 
   /** A served generation. */
