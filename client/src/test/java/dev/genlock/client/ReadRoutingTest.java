@@ -8,6 +8,7 @@ import dev.genlock.protocol.serving.CacheLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ class ReadRoutingTest extends ClientFixture {
   void readsFromCachesOfWholeKeyspacesAndOfSingleShards() {
     cluster.shards.keySet().forEach(shardId -> cluster.setReaders(shardId, "a"));
     cluster.caches.put(
-        "d", new CacheLocation("d", List.of(FakeCluster.INT64_KEYSPACE), List.of(3)));
+        "d", new CacheLocation("d", List.of(FakeCluster.INT64_KEYSPACE), List.of(3), Map.of()));
     cluster.setReaders(3, "b");
     readVector(openReader());
 

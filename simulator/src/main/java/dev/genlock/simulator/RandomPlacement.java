@@ -1,10 +1,13 @@
 package dev.genlock.simulator;
 
 import dev.genlock.core.image.CacheMode;
+import dev.genlock.core.image.Cell;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.RosterDelta;
+import dev.genlock.core.image.SourceSet;
+import dev.genlock.core.image.TableDelta;
 import dev.genlock.harness.scenario.Caller;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.placement.CacheChange;
@@ -14,6 +17,8 @@ import dev.genlock.registry.state.Command;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +28,7 @@ import java.util.random.RandomGenerator;
  */
 final class RandomPlacement {
   private static final int MAX_SHARD_COUNT = 8;
+  private static final long MAX_CELL_CHANGE_INTERVAL_NANOS = 1_500_000_000;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -76,13 +82,11 @@ final class RandomPlacement {
   }
 
   /** Pins every keyspace to delayed replicas, and starts the reshards that the planner would. */
-  void delayKeyspaces(Caller operator) {
+  void delayKeyspaces(Caller operator, CacheMode mode) {
     for (Keyspace keyspace : cluster.getImage().keyspaces().values()) {
       operator
           .client()
-          .callAdminAsync(
-              new AdminRequest.PinKeyspace(
-                  keyspace.id(), new Keyspace.Pin(null, CacheMode.DELAYED)))
+          .callAdminAsync(new AdminRequest.PinKeyspace(keyspace.id(), new Keyspace.Pin(null, mode)))
           .thenRun(
               () ->
                   submitCommand(
@@ -93,6 +97,45 @@ final class RandomPlacement {
                               keyspace.shardIds().size(),
                               true))));
     }
+  }
+
+  /** Keeps giving single nodes random sources, which may differ from those that clients expect. */
+  void changeCellsUntil(long endNanos) {
+    ClusterImage image = cluster.getImage();
+    List<Cell> cells = new ArrayList<>();
+    for (SimulatedStoreServer server : cluster.storeServers) {
+      if (random.nextInt(3) == 0) {
+        Map<Integer, SourceSet> target = drawSources(image);
+        cells.add(
+            new Cell(
+                cluster.storeServers.indexOf(server) + 1,
+                0,
+                List.of(server.getHost().getName()),
+                List.of(),
+                target,
+                random.nextBoolean() ? target : drawSources(image)));
+      }
+    }
+    submitCommand(new Command.SetCells(new TableDelta<Integer, Cell>(cells, List.of())));
+    long delayNanos = random.nextLong(MAX_CELL_CHANGE_INTERVAL_NANOS);
+    if (cluster.scheduler.getNowNanos() + delayNanos < endNanos) {
+      cluster.scheduler.schedule(delayNanos, () -> changeCellsUntil(endNanos));
+    }
+  }
+
+  private Map<Integer, SourceSet> drawSources(ClusterImage image) {
+    Map<Integer, SourceSet> sources = new TreeMap<>();
+    for (int keyspaceId : image.keyspaces().keySet()) {
+      if (random.nextInt(4) > 0) {
+        sources.put(
+            keyspaceId,
+            SourceSet.of(
+                image.sources().keySet().stream()
+                    .filter(_ -> random.nextBoolean())
+                    .mapToInt(Integer::intValue)));
+      }
+    }
+    return sources;
   }
 
   /** Moves every replica off a node, if enough other nodes exist. */
@@ -121,7 +164,8 @@ final class RandomPlacement {
                   keyspace.id(),
                   keyspace.shardIds().getFirst(),
                   shardCount,
-                  keyspace.getPinOrNone().cacheMode() == CacheMode.DELAYED
+                  keyspace.getPinOrNone().cacheMode() != null
+                      && keyspace.getPinOrNone().cacheMode().isDelayed()
                       && random.nextInt(4) > 0)));
     }
   }

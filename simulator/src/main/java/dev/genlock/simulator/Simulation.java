@@ -1,6 +1,7 @@
 package dev.genlock.simulator;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.harness.history.DataCall;
 import dev.genlock.harness.history.EventCall;
@@ -157,14 +158,19 @@ public final class Simulation {
       if (random.nextInt(10) > 0) {
         runUntilDone(setup, "the setup");
       }
-      if (shape.relaysAllCaches() && scheduler.splitRandom().nextInt(4) > 0) {
-        new RandomPlacement(cluster).delayKeyspaces(operator);
+      boolean isDelayed = shape.relaysAllCaches() && scheduler.splitRandom().nextInt(4) > 0;
+      if (isDelayed) {
+        new RandomPlacement(cluster)
+            .delayKeyspaces(operator, seed % 2 == 0 ? CacheMode.CELLS : CacheMode.DELAYED);
         scheduler.runUntil(scheduler.getNowNanos() + random.nextLong(10 * SECOND_NANOS));
       } else if (shape.relaysAllCaches()) {
         new RandomPlacement(cluster).addCachesEverywhere();
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
+      if (isDelayed && seed % 5 > 0) {
+        new RandomPlacement(cluster).changeCellsUntil(scheduler.getNowNanos() + faultNanos);
+      }
       if (settings.keyCount() <= MAX_POLLED_KEY_COUNT) {
         probes.forEach(probe -> probe.pollHotKeys(scheduler.getNowNanos() + faultNanos));
       }

@@ -58,6 +58,7 @@ class SimulationTest {
             "store.relay.forwarded.messages",
             "store.relay.bypasses",
             "store.forwarded.bytes",
+            "store.source.copies",
             "store.witnessed.reads",
             "store.unconfirmed.decisions",
             "store.refusals.LEASE_EXPIRED",

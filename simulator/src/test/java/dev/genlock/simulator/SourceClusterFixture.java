@@ -45,6 +45,7 @@ abstract class SourceClusterFixture {
   int registryNodeCount = 3;
   int replicationFactor = 3;
   int shardLoopCount;
+  int batchBytes = 1024;
   VisibilitySettings visibility = VisibilitySettings.DEFAULT;
   Duration readTimeout = Duration.ofSeconds(1);
   Runnable runWhenStaged = () -> {};
@@ -72,7 +73,7 @@ abstract class SourceClusterFixture {
                 2_000_000,
                 32,
                 1000,
-                1024,
+                batchBytes,
                 Duration.ofSeconds(30),
                 readTimeout,
                 FrameBudget.LARGEST,

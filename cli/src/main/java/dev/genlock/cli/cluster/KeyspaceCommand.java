@@ -39,7 +39,9 @@ public final class KeyspaceCommand {
             keyspace.id(),
             String.join(",", keyspace.entities()),
             keyspace.shardCount(),
-            keyspace.readerCount() + (keyspace.delayed() ? " delayed" : ""),
+            keyspace.readerCount()
+                + (keyspace.delayed() ? " delayed" : "")
+                + (keyspace.cellCount() == 0 ? "" : ", " + keyspace.cellCount() + " cells"),
             keyspace.pin() == null ? null : keyspace.pin().describe(),
             keyspace.reshardPhase() == null
                 ? formatFailure(keyspace.reshardFailure())
@@ -100,7 +102,7 @@ public final class KeyspaceCommand {
     @Option(
         names = "--caches",
         paramLabel = "MODE",
-        description = "all_nodes, delayed, hot_shards or none.")
+        description = "all_nodes, delayed, cells, hot_shards or none.")
     @Nullable CacheMode cacheMode;
 
     @Override

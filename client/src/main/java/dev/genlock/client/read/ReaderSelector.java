@@ -3,7 +3,6 @@ package dev.genlock.client.read;
 import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.client.topology.ReaderSet;
-import dev.genlock.client.topology.Topology;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +45,8 @@ final class ReaderSelector {
 
   /** Sends each key that has a reader of {@code worstHealth} or better, and returns how many. */
   int assignKeys(ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
-    Topology.ShardMap[] shardMaps = call.getPlan().shardMaps;
     for (KeyLookup lookup : lookups) {
-      lookup.readers = shardMaps[lookup.groupIndex].getShard(lookup.hash).getReaderSet();
+      lookup.readers = call.getPlan().getReaderSet(lookup);
     }
     NodeLink onlyLink = call.triedLinks == null ? findLinkForAll(lookups, nowNanos) : null;
     if (onlyLink != null) {
@@ -59,6 +57,11 @@ final class ReaderSelector {
     int remainingCount = 0;
     for (KeyLookup lookup : lookups) {
       lookup.candidates = selectHealthiest(call, lookup.readers, worstHealth, nowNanos);
+      ReaderSet fallback = lookup.readers.fallback;
+      if (lookup.candidates.length == 0 && fallback != null) {
+        lookup.readers = fallback;
+        lookup.candidates = selectHealthiest(call, fallback, worstHealth, nowNanos);
+      }
       if (lookup.candidates.length > 0) {
         remaining[remainingCount++] = lookup;
       }
@@ -89,8 +92,7 @@ final class ReaderSelector {
   boolean canAssignAnyKey(
       ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
     for (KeyLookup lookup : lookups) {
-      ReaderSet readers =
-          call.getPlan().shardMaps[lookup.groupIndex].getShard(lookup.hash).getReaderSet();
+      ReaderSet readers = call.getPlan().getReaderSet(lookup);
       if (selectHealthiest(call, readers, worstHealth, nowNanos).length > 0) {
         return true;
       }

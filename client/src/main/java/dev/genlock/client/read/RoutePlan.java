@@ -1,5 +1,7 @@
 package dev.genlock.client.read;
 
+import dev.genlock.client.topology.ReaderSet;
+import dev.genlock.client.topology.RouteReaders;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.serving.RouteState;
@@ -15,6 +17,8 @@ public final class RoutePlan {
 
   /** By key group. */
   final Topology.ShardMap[] shardMaps;
+
+  private final RouteReaders readers;
 
   // The fields of the RouteLayout, copied to save each read a cache miss.
   public final ViewDecoder[][] decoders;
@@ -42,12 +46,18 @@ public final class RoutePlan {
       int bindingIndex = readPlan.groups[group].bindingIndexes()[0];
       shardMaps[group] = topology.getShardMap(route.views().get(bindingIndex).keyspaceId());
     }
+    readers = new RouteReaders(topology, route.views());
     decoders = layout.decoders;
     groupHeaders = layout.groupHeaders;
     featureDecoders = layout.featureDecoders;
     featureColumns = layout.featureColumns;
     inputDecoders = layout.inputDecoders;
     inputColumns = layout.inputColumns;
+  }
+
+  /** Loop only. */
+  ReaderSet getReaderSet(KeyLookup lookup) {
+    return readers.getReaderSet(shardMaps[lookup.groupIndex], lookup.hash);
   }
 
   /** Passes the decoder and column of each input feature of a feature's request view, if any. */

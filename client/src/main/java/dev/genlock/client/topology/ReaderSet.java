@@ -4,6 +4,7 @@ import dev.genlock.client.connection.NodeLink;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readers of a shard, in the client's own stable order. All shards share that order, so their
@@ -13,12 +14,17 @@ public final class ReaderSet {
   /** This many readers lead the order, and span two zones if the shard's readers do. */
   public static final int MIN_SUBSET_SIZE = 3;
 
-  public static final ReaderSet EMPTY = new ReaderSet(new NodeLink[0]);
+  public static final ReaderSet EMPTY = new ReaderSet(new NodeLink[0], null);
 
   public final NodeLink[] links;
+
+  /** The readers to use only if none of these is usable. */
+  public final @Nullable ReaderSet fallback;
+
   private final BitSet linkIndexes = new BitSet();
 
-  ReaderSet(NodeLink[] readers) {
+  ReaderSet(NodeLink[] readers, @Nullable ReaderSet fallback) {
+    this.fallback = fallback;
     links = readers.clone();
     Arrays.sort(links, Comparator.comparingInt(link -> link.cost.getStaticOrder()));
     int otherZoneIndex = 1;

@@ -5,6 +5,7 @@ import dev.genlock.client.connection.ProxyFallback;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.protocol.serving.CacheLocation;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ShardLocation;
@@ -48,7 +49,7 @@ public final class Topology {
     public ReaderSet getReaderSet() {
       if (sortedReaders != readers) {
         sortedReaders = readers;
-        readerSet = new ReaderSet(readers);
+        readerSet = new ReaderSet(readers, null);
       }
       return readerSet;
     }
@@ -66,12 +67,15 @@ public final class Topology {
 
   /** The current shards of a keyspace. */
   public static final class ShardMap {
+    final int keyspaceId;
+    boolean hasCells;
     private Shard[] slots;
 
     private int version;
     private boolean removed;
 
     private ShardMap(int keyspaceId) {
+      this.keyspaceId = keyspaceId;
       // Until the keyspace is known, its keys map to a placeholder with an id that no shard has.
       slots = new Shard[] {new Shard(-1 - keyspaceId)};
     }
@@ -118,6 +122,8 @@ public final class Topology {
   private final Map<Address, NodeLink> readLinks = new LinkedHashMap<>();
   private final Map<Address, NodeLink> bulkLinks = new LinkedHashMap<>();
   private final Map<String, NodeLink> liveLinksByNodeId = new HashMap<>();
+  private final Map<NodeLink, Map<Integer, SourceSet>> servedSourcesByLink = new HashMap<>();
+  private long version;
   private int probeCursor;
   private int proxyCursor;
 
@@ -128,6 +134,16 @@ public final class Topology {
 
   public ShardMap getShardMap(int keyspaceId) {
     return shardMaps.computeIfAbsent(keyspaceId, ShardMap::new);
+  }
+
+  /** Returns a number that grows with each change of a shard's readers or of their sources. */
+  long getVersion() {
+    return version;
+  }
+
+  /** See {@link CacheLocation#servedSources}. */
+  Map<Integer, SourceSet> getServedSources(NodeLink link) {
+    return servedSourcesByLink.getOrDefault(link, Map.of());
   }
 
   /** Returns the link to the primary of the key with {@code keyHash}, or null if it is unknown. */
@@ -229,11 +245,24 @@ public final class Topology {
         || !update.caches().isEmpty()
         || !update.keyspaces().isEmpty()) {
       cacheIndex.rebuild(caches.values(), liveLinksByNodeId, id -> getShardMap(id).listShards());
+      indexServedSources();
       locations.keySet().forEach(this::getShard);
       shards.values().forEach(this::resolveShard);
     } else {
       update.shards().removed().forEach(shardId -> resolveShard(getShard(shardId)));
       update.shards().updated().forEach(location -> resolveShard(getShard(location.shardId())));
+    }
+  }
+
+  private void indexServedSources() {
+    servedSourcesByLink.clear();
+    shardMaps.values().forEach(shardMap -> shardMap.hasCells = false);
+    for (CacheLocation cache : caches.values()) {
+      NodeLink link = liveLinksByNodeId.get(cache.nodeId());
+      if (link != null && !cache.servedSources().isEmpty()) {
+        servedSourcesByLink.put(link, cache.servedSources());
+        cache.servedSources().keySet().forEach(id -> getShardMap(id).hasCells = true);
+      }
     }
   }
 
@@ -265,6 +294,7 @@ public final class Topology {
   }
 
   private void resolveShard(Shard shard) {
+    version++;
     ShardLocation location = locations.get(shard.id);
     List<NodeLink> readers = new ArrayList<>();
     for (String nodeId : location == null ? List.<String>of() : location.readers()) {

@@ -6,7 +6,13 @@ public enum CacheMode {
   ALL_NODES,
   /** Like {@link #ALL_NODES}, with delayed replicas, for which no commit waits. */
   DELAYED,
+  /** Like {@link #DELAYED}, with most replicas in {@link Cell}s. */
+  CELLS,
   /** Only a shard with more reads than its voters should answer gets caches. */
   HOT_SHARDS,
-  NONE
+  NONE;
+
+  public boolean isDelayed() {
+    return this == DELAYED || this == CELLS;
+  }
 }

@@ -24,13 +24,15 @@ public record ClusterImage(
     PSortedMap<String, NodeInfo> nodes,
     PSortedMap<Integer, Roster> rosters,
     PSortedMap<Long, Erasure> erasures,
-    PSortedMap<Long, DelegateTerm> delegateTerms) {
+    PSortedMap<Long, DelegateTerm> delegateTerms,
+    PSortedMap<Integer, Cell> cells) {
   public static final ClusterImage EMPTY = createEmpty(ClusterVersion.INITIAL);
 
   public static ClusterImage createEmpty(int clusterVersion) {
     return new ClusterImage(
         0,
         clusterVersion,
+        TreePMap.empty(),
         TreePMap.empty(),
         TreePMap.empty(),
         TreePMap.empty(),
@@ -51,6 +53,15 @@ public record ClusterImage(
   public boolean isLive(Roster.Reader process) {
     NodeInfo node = nodes.get(process.nodeId());
     return node != null && node.live() && node.incarnation() == process.incarnation();
+  }
+
+  /** Returns the sources that the node's delayed replicas of a keyspace must hold. */
+  public SourceSet getTargetSources(String nodeId, int keyspaceId) {
+    return cells.values().stream()
+        .filter(cell -> cell.nodeIds().contains(nodeId))
+        .map(cell -> cell.getTargetSources(keyspaceId))
+        .findFirst()
+        .orElse(SourceSet.ALL);
   }
 
   /** Returns the term whose members extend leases on this epoch. */
@@ -94,7 +105,8 @@ public record ClusterImage(
         delta.nodes().applyTo(base.nodes, NodeInfo::id),
         delta.rosters().applyTo(base.rosters),
         delta.erasures().applyTo(base.erasures, Erasure::id),
-        delta.delegateTerms().applyTo(base.delegateTerms, DelegateTerm::firstEpoch));
+        delta.delegateTerms().applyTo(base.delegateTerms, DelegateTerm::firstEpoch),
+        delta.cells().applyTo(base.cells, Cell::id));
   }
 
   /** Keeps the instance of an unchanged definition, which the source's views share. */
@@ -118,7 +130,8 @@ public record ClusterImage(
         computeDelta(older.nodes, nodes),
         RosterDelta.create(older.rosters, computeDelta(older.rosters, rosters)),
         computeDelta(older.erasures, erasures),
-        computeDelta(older.delegateTerms, delegateTerms));
+        computeDelta(older.delegateTerms, delegateTerms),
+        computeDelta(older.cells, cells));
   }
 
   private static <K extends Comparable<? super K>, V> TableDelta<K, V> computeDelta(

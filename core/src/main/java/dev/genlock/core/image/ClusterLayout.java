@@ -34,6 +34,7 @@ public record ClusterLayout(
             TreePMap.empty(),
             image.rosters(),
             image.erasures(),
+            TreePMap.empty(),
             TreePMap.empty());
     return new ClusterLayout(
         part.computeDeltaFrom(ClusterImage.EMPTY),

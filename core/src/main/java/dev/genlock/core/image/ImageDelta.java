@@ -17,7 +17,8 @@ public record ImageDelta(
     TableDelta<String, NodeInfo> nodes,
     RosterDelta rosters,
     TableDelta<Long, Erasure> erasures,
-    TableDelta<Long, DelegateTerm> delegateTerms) {
+    TableDelta<Long, DelegateTerm> delegateTerms,
+    TableDelta<Integer, Cell> cells) {
 
   /** Images that earlier releases stored lack the newer components. */
   public ImageDelta {
@@ -27,5 +28,6 @@ public record ImageDelta(
         delegateTerms == null
             ? new TableDelta<Long, DelegateTerm>(List.of(), List.of())
             : delegateTerms;
+    cells = cells == null ? new TableDelta<Integer, Cell>(List.of(), List.of()) : cells;
   }
 }

@@ -26,6 +26,7 @@ public final class ImageEditor {
   public final Table<Integer, Roster> rosters;
   public final Table<Long, Erasure> erasures;
   public final Table<Long, DelegateTerm> delegateTerms;
+  public final Table<Integer, Cell> cells;
 
   public ImageEditor(ClusterImage image) {
     base = image;
@@ -39,6 +40,7 @@ public final class ImageEditor {
     rosters = new Table<>(image.rosters(), Roster::shardId);
     erasures = new Table<>(image.erasures(), Erasure::id);
     delegateTerms = new Table<>(image.delegateTerms(), DelegateTerm::firstEpoch);
+    cells = new Table<>(image.cells(), Cell::id);
   }
 
   /** Returns the epoch that the changes will have. */
@@ -77,7 +79,15 @@ public final class ImageEditor {
   public boolean hasChanges() {
     return newEpochRequired
         || Stream.<Table<?, ?>>of(
-                keyspaces, sources, views, deployments, nodes, rosters, erasures, delegateTerms)
+                keyspaces,
+                sources,
+                views,
+                deployments,
+                nodes,
+                rosters,
+                erasures,
+                delegateTerms,
+                cells)
             .anyMatch(table -> !table.changedKeys.isEmpty());
   }
 
@@ -94,7 +104,8 @@ public final class ImageEditor {
         nodes.toDelta(),
         RosterDelta.create(base.rosters(), rosters.toDelta()),
         erasures.toDelta(),
-        delegateTerms.toDelta());
+        delegateTerms.toDelta(),
+        cells.toDelta());
   }
 
   /** Returns the image that the changes so far lead to. */

@@ -72,7 +72,7 @@ final class ClusterChanger implements AutoCloseable {
     hasDelayedReplicas = true;
     for (KeyspacesReply.Entry keyspace : waitUntilResharded()) {
       callUntilAccepted(
-          new AdminRequest.PinKeyspace(keyspace.id(), new Keyspace.Pin(null, CacheMode.DELAYED)));
+          new AdminRequest.PinKeyspace(keyspace.id(), new Keyspace.Pin(null, CacheMode.CELLS)));
       waitForKeyspace(
           "delayed shards",
           keyspace.id(),

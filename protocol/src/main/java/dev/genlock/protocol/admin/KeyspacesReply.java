@@ -18,6 +18,7 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
    * @param reshardFailure why the last reshard was cancelled, until another one starts
    * @param readerCount the fewest readers of any shard that serves reads
    * @param delayed whether those shards are delayed
+   * @param cellCount the cells that hold only some of its sources
    */
   public record Entry(
       int id,
@@ -28,7 +29,8 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
       @Nullable String reshardFailure,
       int readerCount,
       Keyspace.@Nullable Pin pin,
-      boolean delayed) {}
+      boolean delayed,
+      int cellCount) {}
 
   public static KeyspacesReply fromImage(ClusterImage image) {
     return new KeyspacesReply(
@@ -54,6 +56,10 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
             .min()
             .orElse(0),
         keyspace.pin(),
-        firstRoster != null && firstRoster.isDelayed());
+        firstRoster != null && firstRoster.isDelayed(),
+        (int)
+            image.cells().values().stream()
+                .filter(cell -> !cell.getTargetSources(keyspace.id()).isAll())
+                .count());
   }
 }

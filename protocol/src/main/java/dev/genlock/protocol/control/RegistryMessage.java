@@ -111,6 +111,7 @@ public sealed interface RegistryMessage {
    *     version 3
    * @param includeMissingValues whether to report the counts of watched promotions, instead of the
    *     use of routes
+   * @param includeVectorCounts the same for the number of vectors that each deployment has read
    */
   record StatusRequest(
       long requestId,
@@ -124,30 +125,37 @@ public sealed interface RegistryMessage {
       long sentMicros,
       RowSample.@Nullable Request sample,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeMissingValues)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeMissingValues,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeVectorCounts)
       implements RegistryMessage {
+    /** Asks for the replicas, and the vectors that each deployment has read. */
+    public static final StatusRequest SHARDS_AND_VECTORS =
+        new StatusRequest(
+            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
+            false, true);
+
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            false);
+            false, false);
 
     /** Asks for the counts of all watched promotions. */
     public static final StatusRequest MISSING_VALUES =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            true);
+            true, false);
 
     public static StatusRequest forSample(RowSample.Request sample) {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, sample, null,
-          false);
+          false, false);
     }
 
     public static StatusRequest forRecovery(int shardId) {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, shardId,
-          false);
+          false, false);
     }
 
     public StatusRequest withRequestId(long newRequestId) {
@@ -163,7 +171,8 @@ public sealed interface RegistryMessage {
           sentMicros,
           sample,
           recoveredShardId,
-          includeMissingValues);
+          includeMissingValues,
+          includeVectorCounts);
     }
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * state:   key, i64 epoch, optional text activeManifestId, i64 routeId, list of view, list of i32,
  *          optional (u8 errorCode, text message), optional state, optional text activeModel,
  *          optional (i64 watchEpoch, i64 watchEndMicros)
- * view:    i32 number, text fingerprint, i32 keyspaceId
+ * view:    i32 number, text fingerprint, i32 keyspaceId, i32 sourceId
  * </pre>
  *
  * <p>A list or a UTF-8 text starts with its i32 length, and an optional value with the byte 0 or 1.
@@ -141,6 +141,7 @@ final class RouteFrames {
       putInt(view.number());
       putText(view.fingerprint());
       putInt(view.keyspaceId());
+      putInt(view.sourceId());
     }
     putInt(state.requestViewNumbers().size());
     for (int number : state.requestViewNumbers()) {
@@ -170,7 +171,8 @@ final class RouteFrames {
     long routeId = frame.getLong();
     List<RouteState.View> views = new ArrayList<>();
     for (int count = readLength(frame); count > 0; count--) {
-      views.add(new RouteState.View(frame.getInt(), readText(frame), frame.getInt()));
+      views.add(
+          new RouteState.View(frame.getInt(), readText(frame), frame.getInt(), frame.getInt()));
     }
     List<Integer> numbers = new ArrayList<>();
     for (int count = readLength(frame); count > 0; count--) {

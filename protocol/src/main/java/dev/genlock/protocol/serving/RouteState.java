@@ -73,8 +73,12 @@ public record RouteState(
    */
   public record Watch(long epoch, long endMicros) {}
 
-  /** A served generation. */
-  public record View(int number, String fingerprint, int keyspaceId) {
+  /** A served generation. {@code sourceId} is 0 if it is not known, which no cell serves. */
+  public record View(int number, String fingerprint, int keyspaceId, int sourceId) {
+    public View(int number, String fingerprint, int keyspaceId) {
+      this(number, fingerprint, keyspaceId, 0);
+    }
+
     /** Returns the generations that {@code manifest} was trained on, each with keyspace 0. */
     public static List<View> listTrained(Manifest manifest) {
       return manifest.views().stream()

@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Route;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.coordinator.AdmissionFence;
@@ -117,6 +118,11 @@ public final class ReplicatedCatalog implements Catalog {
             host.getClusterTimeMicros(),
             0,
             true));
+  }
+
+  @Override
+  public Map<String, List<Route>> listPreparedRoutes() {
+    return Objects.requireNonNull(coordinator).listPreparedRoutes();
   }
 
   @Override

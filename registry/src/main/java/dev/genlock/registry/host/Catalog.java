@@ -3,6 +3,7 @@ package dev.genlock.registry.host;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Route;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.List;
@@ -44,6 +45,11 @@ public interface Catalog {
 
   /** Returns the present watermarks of all event sources. */
   List<Watermark> listWatermarks();
+
+  /** Returns, by deployment, the routes that a rollback or a waiting promotion may set. */
+  default Map<String, List<Route>> listPreparedRoutes() {
+    return Map.of();
+  }
 
   /** Returns the memory that running backfills and loads still need on each store node. */
   Map<String, Long> getReservedBytes();

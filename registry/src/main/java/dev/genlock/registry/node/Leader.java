@@ -151,6 +151,12 @@ final class Leader {
                 planned.cacheChanges().stream().limit(MAX_BATCH_SIZE).toList()));
       }
     }
+    if (!isPending(Command.SetCells.class)) {
+      var cellChanges = planner.planCells(image, this::isLost, catalog::listPreparedRoutes);
+      if (cellChanges != null) {
+        submit(new Command.SetCells(cellChanges));
+      }
+    }
     flushRequests();
   }
 

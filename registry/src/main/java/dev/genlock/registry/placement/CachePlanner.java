@@ -77,7 +77,7 @@ final class CachePlanner {
               draft, load, rostersByDelay.getOrDefault(true, List.of()), joiningIds, nowNanos);
           List<Roster> rosters = rostersByDelay.getOrDefault(false, List.of());
           switch (layout.cacheMode()) {
-            case ALL_NODES, DELAYED ->
+            case ALL_NODES, DELAYED, CELLS ->
                 cacheOnAllNodes(draft, load, rosters, nodes, joiningIds, nowNanos);
             case HOT_SHARDS ->
                 rosters.forEach(roster -> resizeHotShard(draft, hotShards, roster, nowNanos));

@@ -1,9 +1,11 @@
 package dev.genlock.registry.placement;
 
+import dev.genlock.core.image.Cell;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -35,7 +37,8 @@ final class ClusterLoad {
       long takenNanos,
       long epoch,
       Map<Integer, NodeStatus.Shard> counters,
-      Map<Integer, Shard> replicas) {}
+      Map<Integer, Shard> replicas,
+      List<NodeStatus.RouteUse> routes) {}
 
   private final Map<String, Sample> samples = new TreeMap<>();
   private final ToLongFunction<String> getMemoryUsedBytes;
@@ -62,7 +65,8 @@ final class ClusterLoad {
   /** Derives rates from the difference to the node's previous status. */
   void recordStatus(String nodeId, NodeStatus status, long nowNanos) {
     Sample previous = samples.get(nodeId);
-    Sample sample = new Sample(nowNanos, status.epoch(), new HashMap<>(), new HashMap<>());
+    Sample sample =
+        new Sample(nowNanos, status.epoch(), new HashMap<>(), new HashMap<>(), status.routes());
     for (NodeStatus.Shard counters : status.shards()) {
       NodeStatus.Shard before = previous == null ? null : previous.counters.get(counters.shardId());
       double readRate = 0;
@@ -106,6 +110,36 @@ final class ClusterLoad {
             ? null
             : sample.counters.get(roster.shardId());
     return counters == null ? roster.hasDelayedReader(node.id()) : counters.servingDelayed();
+  }
+
+  /** Returns whether each member of {@code cell} that clients read holds its target sources. */
+  boolean holdsTarget(Cell cell, List<Roster> delayedRosters) {
+    for (String nodeId : cell.nodeIds()) {
+      Sample sample = samples.get(nodeId);
+      for (Roster roster : delayedRosters) {
+        NodeStatus.Shard counters =
+            sample == null || sample.epoch < cell.epoch()
+                ? null
+                : sample.counters.get(roster.shardId());
+        if (roster.hasDelayedReader(nodeId) && (counters == null || counters.lacksSources())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the vectors of about the last minute, by deployment. */
+  Map<String, Long> sumVectorCounts() {
+    Map<String, Long> counts = new HashMap<>();
+    for (Sample sample : samples.values()) {
+      for (NodeStatus.RouteUse use : sample.routes) {
+        if (use.reads() != null) {
+          counts.merge(use.deployment(), use.reads().vectorCount(), Long::sum);
+        }
+      }
+    }
+    return counts;
   }
 
   Shard getShard(int shardId) {

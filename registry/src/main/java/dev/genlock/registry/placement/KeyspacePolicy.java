@@ -124,7 +124,9 @@ final class KeyspacePolicy {
   private KeyspaceLayout computeLayout(KeyspaceLoad load, boolean fits, boolean isLargest) {
     Keyspace.Pin pin = load.keyspace().getPinOrNone();
     CacheMode pinnedMode =
-        pin.cacheMode() == CacheMode.DELAYED ? CacheMode.ALL_NODES : pin.cacheMode();
+        pin.cacheMode() != null && pin.cacheMode().isDelayed()
+            ? CacheMode.ALL_NODES
+            : pin.cacheMode();
     boolean isCompact =
         pinnedMode == null
             ? fits && !(isLargest && (isLarge(load) || isOnAllNodes(load)))
@@ -169,8 +171,7 @@ final class KeyspacePolicy {
         pinnedMode == null
             ? layout.cacheMode() == CacheMode.ALL_NODES
                 && nodeCount >= VoterTier.MIN_AUTOMATIC_NODE_COUNT
-            : pinnedMode == CacheMode.DELAYED
-                && (load.isDelayed() || nodeCount > load.voterCount());
+            : pinnedMode.isDelayed() && (load.isDelayed() || nodeCount > load.voterCount());
     if (isDelayed == load.isDelayed()) {
       return new KeyspaceLayout(
           layout.shardCount(), layout.reshardDelayNanos(), layout.cacheMode(), isDelayed);
@@ -232,7 +233,7 @@ final class KeyspacePolicy {
         (long) count, getCompactShardCount(nodeCount), getSpreadShardCount(nodeCount));
   }
 
-  private static boolean isRead(KeyspaceLoad load) {
+  static boolean isRead(KeyspaceLoad load) {
     return load.readRate() >= MIN_READ_RATE;
   }
 

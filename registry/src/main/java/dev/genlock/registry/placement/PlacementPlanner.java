@@ -2,17 +2,18 @@ package dev.genlock.registry.placement;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Cell;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.roster.MemberHealth;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ public final class PlacementPlanner {
   /** A pass takes time linear in the rosters, so this bounds its share of the event loop. */
   private static final long PLANNING_INTERVAL_PER_ROSTER_NANOS = 500_000L;
 
+  private static final long CELL_PLANNING_INTERVAL_NANOS = 1_000_000_000L;
   private static final long SAMPLING_INTERVAL_NANOS = 2_000_000_000L;
 
   /** Every replica reports its counters, so this bounds the reports to 5,000 a second. */
@@ -60,12 +63,14 @@ public final class PlacementPlanner {
   private final LongSupplier getMinHeapBytes;
   private final ClusterLoad load;
   private final CachePlanner cachePlanner = new CachePlanner();
+  private final CellPlanner cellPlanner = new CellPlanner();
   private final ReshardPlanner reshardPlanner = new ReshardPlanner();
   private List<String> assignableIds = List.of();
   private long membershipChangedNanos;
   private long plannedNanos;
   private long sampledNanos;
   private long reshardPlannedNanos;
+  private long cellsPlannedNanos;
 
   public PlacementPlanner(
       EventLoop loop,
@@ -81,6 +86,7 @@ public final class PlacementPlanner {
     this.plannedNanos = loop.getNanoTime();
     this.membershipChangedNanos = plannedNanos;
     this.reshardPlannedNanos = plannedNanos;
+    this.cellsPlannedNanos = plannedNanos;
     this.sampledNanos = plannedNanos - SAMPLING_INTERVAL_NANOS;
   }
 
@@ -108,15 +114,12 @@ public final class PlacementPlanner {
       sampledNanos = nowNanos;
       sampleLoad(image);
     }
-    Set<String> leavingIds = new HashSet<>();
-    List<String> currentIds = new ArrayList<>();
-    for (NodeInfo node : image.nodes().values()) {
-      if (VoterLayout.isAssignable(node)) {
-        currentIds.add(node.id());
-      } else if (node.draining() || isLost.test(node)) {
-        leavingIds.add(node.id());
-      }
-    }
+    Set<String> leavingIds = listLeavingIds(image, isLost);
+    List<String> currentIds =
+        image.nodes().values().stream()
+            .filter(VoterLayout::isAssignable)
+            .map(NodeInfo::id)
+            .toList();
     if (!currentIds.equals(assignableIds)) {
       assignableIds = currentIds;
       membershipChangedNanos = nowNanos;
@@ -136,6 +139,34 @@ public final class PlacementPlanner {
           planned.cacheChanges().size());
     }
     return planned;
+  }
+
+  /** Returns the next changes of the cells, or null. See {@link CellPlanner#planCells}. */
+  public @Nullable TableDelta<Integer, Cell> planCells(
+      ClusterImage image,
+      Predicate<NodeInfo> isLost,
+      Supplier<Map<String, List<Route>>> listPreparedRoutes) {
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - cellsPlannedNanos < CELL_PLANNING_INTERVAL_NANOS) {
+      return null;
+    }
+    cellsPlannedNanos = nowNanos;
+    TableDelta<Integer, Cell> changes =
+        cellPlanner.planCells(
+            image, load, listPreparedRoutes, listLeavingIds(image, isLost), nowNanos);
+    if (changes.isEmpty()) {
+      return null;
+    }
+    LOG.info(
+        "Changing {} cells, and removing {}", changes.updated().size(), changes.removed().size());
+    return changes;
+  }
+
+  private static Set<String> listLeavingIds(ClusterImage image, Predicate<NodeInfo> isLost) {
+    return image.nodes().values().stream()
+        .filter(node -> !VoterLayout.isAssignable(node) && (node.draining() || isLost.test(node)))
+        .map(NodeInfo::id)
+        .collect(Collectors.toSet());
   }
 
   private Map<Integer, KeyspaceLayout> computeLayouts(ClusterImage image) {
@@ -210,11 +241,15 @@ public final class PlacementPlanner {
   private void sampleLoad(ClusterImage image) {
     load.setReservedBytes(getCatalogReservedBytes.get());
     load.retainNodes(new MemberHealth(image.nodes())::isLive);
+    RegistryMessage.StatusRequest request =
+        CellPlanner.mayHaveCells(image)
+            ? RegistryMessage.StatusRequest.SHARDS_AND_VECTORS
+            : RegistryMessage.StatusRequest.SHARDS_ONLY;
     for (NodeInfo node : image.nodes().values()) {
       if (node.live()) {
         statusSource.requestStatus(
             node.id(),
-            RegistryMessage.StatusRequest.SHARDS_ONLY,
+            request,
             status -> {
               if (status != null) {
                 load.recordStatus(node.id(), status, loop.getNanoTime());

@@ -1,7 +1,9 @@
 package dev.genlock.registry.state;
 
+import dev.genlock.core.image.Cell;
 import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.host.CatalogCommand;
 import dev.genlock.registry.membership.ProcessRef;
@@ -44,6 +46,9 @@ public sealed interface Command {
   /** Applies the decisions of the placement planner. */
   record SetTargets(List<TargetChange> changes, List<CacheChange> cacheChanges)
       implements Command {}
+
+  /** Applies the decisions of the cell planner. */
+  record SetCells(TableDelta<Integer, Cell> changes) implements Command {}
 
   /** Starts or advances the reshard of a keyspace. */
   record ChangeShards(ReshardStep step) implements Command {}

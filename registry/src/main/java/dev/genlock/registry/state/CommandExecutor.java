@@ -94,6 +94,10 @@ public final class CommandExecutor {
         command.changes().forEach(change -> change.apply(editor));
         command.cacheChanges().forEach(change -> change.apply(editor));
       }
+      case Command.SetCells command -> {
+        command.changes().removed().forEach(editor.cells::remove);
+        command.changes().updated().forEach(cell -> cell.putInto(editor));
+      }
       case Command.ChangeShards command ->
           command.step().apply(editor, replicationFactor, lastShardId);
       case Command.ChangeCatalog command -> executeCatalogCommand(command);

@@ -364,6 +364,7 @@ final class FakeHost implements CatalogHost, CommandHost {
               erasedEpoch,
               null,
               latestRowMicros,
+              false,
               false));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();

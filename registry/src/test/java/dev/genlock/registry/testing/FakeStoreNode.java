@@ -253,7 +253,8 @@ public final class FakeStoreNode implements Connection {
                 0,
                 null,
                 null,
-                isDelayedReplica));
+                isDelayedReplica,
+                false));
       }
     }
     reportedNanos = nowNanos;

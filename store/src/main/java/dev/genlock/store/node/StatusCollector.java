@@ -59,7 +59,8 @@ final class StatusCollector {
                   ? replica.createReport(image)
                   : null,
               state.getLatestRowMicros(),
-              replica.isServingDelayed()));
+              replica.isServingDelayed(),
+              replica.lacksSources()));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());

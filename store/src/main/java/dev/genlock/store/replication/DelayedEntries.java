@@ -28,6 +28,7 @@ final class DelayedEntries {
   private final ShardState state;
   private final ShardLog log;
   private final EventLoop loop;
+  private final Runnable onApplied;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private EventLoop.@Nullable Timer timer;
@@ -63,7 +64,8 @@ final class DelayedEntries {
 
   private record Waiter(long arrivalNanos, Consumer<Boolean> callback) {}
 
-  DelayedEntries(ShardState state, ShardLog log, EventLoop loop) {
+  DelayedEntries(ShardState state, ShardLog log, EventLoop loop, Runnable onApplied) {
+    this.onApplied = onApplied;
     this.state = state;
     this.log = log;
     this.loop = loop;
@@ -144,6 +146,7 @@ final class DelayedEntries {
     }
     while (!batches.isEmpty() && loop.getNanoTime() - batches.getFirst().getDueNanos() >= 0) {
       log.commit(batches.removeFirst().lastIndex);
+      onApplied.run();
     }
     if (!batches.isEmpty()) {
       long delayNanos = Math.max(0, batches.getFirst().getDueNanos() - loop.getNanoTime());

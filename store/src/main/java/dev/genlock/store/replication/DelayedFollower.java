@@ -3,6 +3,7 @@ package dev.genlock.store.replication;
 import static dev.genlock.store.replication.DelayTimes.INTERVAL_NANOS;
 
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.store.lease.ReferenceInterval;
 import dev.genlock.store.replication.PeerMessage.EntryReply;
 import dev.genlock.store.replication.PeerMessage.EntryRequest;
@@ -11,6 +12,7 @@ import dev.genlock.store.replication.PeerMessage.Publication;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
 import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
+import dev.genlock.store.replication.PeerMessage.SourcePage;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.LogEntry;
 import java.util.ArrayDeque;
@@ -40,6 +42,7 @@ final class DelayedFollower implements ReplicaRole {
   private final SnapshotReceiver snapshotReceiver;
   private final EntryFetcher fetcher;
   private final EntryForwarder forwarder;
+  private final SourceCopier copier;
 
   /** The publications of which the log lacks an entry, in the order of their arrival. */
   private final ArrayDeque<WaitingPublication> waitingPublications = new ArrayDeque<>();
@@ -50,6 +53,7 @@ final class DelayedFollower implements ReplicaRole {
   /** Null once the snapshot is installed. */
   private @Nullable SnapshotFetcher snapshotFetcher;
 
+  private SourceSet targetSources = SourceSet.ALL;
   private long fetchTerm;
 
   /** Smaller than the id of every poll about the present tables. */
@@ -71,18 +75,20 @@ final class DelayedFollower implements ReplicaRole {
     this.replica = replica;
     this.context = context;
     log = replica.getLog();
-    entries = new DelayedEntries(replica.getState(), log, context.loop);
+    copier = new SourceCopier(replica, context);
+    log.addCommitListener(_ -> copier.loadDuePages());
+    entries = new DelayedEntries(replica.getState(), log, context.loop, copier::loadDuePages);
     snapshotReceiver = new SnapshotReceiver(replica.getState(), log, context);
     fetcher = new EntryFetcher(replica, context);
     forwarder = new EntryForwarder(replica, context);
-    fetcher.updateForwarders();
+    followImage();
     startSnapshot();
     schedulePolls();
   }
 
   @Override
   public void updateRoster(Roster roster) {
-    fetcher.updateForwarders();
+    followImage();
     if (snapshotFetcher != null && roster.term() != fetchTerm) {
       startSnapshot();
     }
@@ -94,6 +100,7 @@ final class DelayedFollower implements ReplicaRole {
     switch (message) {
       case Publication publication when snapshot == null -> handlePublication(sender, publication);
       case EntryReply reply when snapshot == null -> handleEntryReply(sender, reply);
+      case SourcePage page -> copier.handlePage(page);
       case EntryRequest request ->
           forwarder.handleRequest(
               sender.nodeId(), request, snapshot == null && fetcher.isForwarder());
@@ -114,6 +121,9 @@ final class DelayedFollower implements ReplicaRole {
   public void tick(Set<String> suspects) {
     if (snapshotFetcher != null) {
       snapshotFetcher.tick();
+    } else {
+      copier.followTarget(targetSources);
+      copier.tick();
     }
     requestMissingEntries();
     forwarder.removeOldEntries();
@@ -126,9 +136,25 @@ final class DelayedFollower implements ReplicaRole {
     entries.reset();
   }
 
+  /** A replica that refuses every read must not hold up a promotion. */
+  boolean lacksSources() {
+    return !entries.isExpired() && !replica.getState().getHeldSources().containsAll(targetSources);
+  }
+
+  private void followImage() {
+    fetcher.updateForwarders();
+    targetSources =
+        context
+            .session
+            .getImage()
+            .getTargetSources(context.session.getSelf().nodeId(), replica.getRoster().keyspaceId());
+  }
+
   private void startSnapshot() {
     stopSnapshot();
     entries.reset();
+    replica.endSnapshotTransfers();
+    copier.reset(targetSources);
     openPollsByNodeId.clear();
     waitingPublications.clear();
     fetchTerm = replica.getRoster().term();
@@ -241,7 +267,7 @@ final class DelayedFollower implements ReplicaRole {
   private void handleEntryReply(Roster.Reader sender, EntryReply reply) {
     if (isCurrentId(reply.requestId())) {
       fetcher.recordReply(sender.nodeId(), reply);
-      addEntries(reply.entries());
+      addEntries(copier.coversSources(reply.requestId()) ? reply.entries() : List.of());
     }
   }
 
@@ -278,7 +304,8 @@ final class DelayedFollower implements ReplicaRole {
     fetcher.requestEntries(
         waitingPublications.isEmpty()
             ? 0
-            : waitingPublications.getLast().publication.getLastIndex());
+            : waitingPublications.getLast().publication.getLastIndex(),
+        copier.getRequestedSources());
   }
 
   private ReferenceInterval addClockSample(Roster.Reader sender, Publication publication) {

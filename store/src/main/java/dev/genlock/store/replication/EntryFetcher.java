@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.store.replication.PeerMessage.EntryReply;
 import dev.genlock.store.replication.PeerMessage.EntryRequest;
 import dev.genlock.store.replication.PeerMessage.Poll;
@@ -49,7 +50,7 @@ final class EntryFetcher {
   }
 
   /** Requests the entries up to {@code lastIndex} that the log lacks, unless they are expected. */
-  void requestEntries(long lastIndex) {
+  void requestEntries(long lastIndex, SourceSet sources) {
     long nowNanos = context.loop.getNanoTime();
     openRequestsByNodeId
         .values()
@@ -66,7 +67,8 @@ final class EntryFetcher {
                 replica.getRoster().forcedRecoveryEpoch(),
                 context.createId(),
                 heldIndex,
-                lastIndex);
+                lastIndex,
+                sources);
         openRequestsByNodeId.put(
             nodeId, new OpenRequest(request.requestId(), nowNanos + LATE_NANOS));
         context.links.sendForRead(nodeId, request);

@@ -77,8 +77,9 @@ final class EntryForwarder {
       if (item == null) {
         break;
       }
-      entries.add(item.entry);
-      byteCount += item.entry.getBytes().length;
+      entries.add(
+          request.sources().isAll() ? item.entry : item.entry.retainRows(request.sources()));
+      byteCount += entries.getLast().getBytes().length;
     }
     if (entries.isEmpty() && mayWait && request.heldIndex() >= replica.getLog().getLastIndex()) {
       return false;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.replication.PeerMessage.Ack;
@@ -84,6 +85,8 @@ public final class PeerFrames {
   private static final byte PUBLICATION = 65;
   private static final byte ENTRY_REQUEST = 66;
   private static final byte ENTRY_REPLY = 67;
+  private static final byte SOURCE_REQUEST = 68;
+  private static final byte SOURCE_PAGE = 69;
   private static final List<PeerMessage.Poll.Kind> POLL_KINDS =
       List.of(PeerMessage.Poll.Kind.values());
   private static final List<Forward.Content> FORWARD_CONTENTS =
@@ -151,6 +154,19 @@ public final class PeerFrames {
             .putLong(request.requestId())
             .putLong(request.heldIndex())
             .putLong(request.lastIndex());
+        putBytes(request.sources().encode());
+      }
+      case PeerMessage.SourceRequest request -> {
+        putHeader(SOURCE_REQUEST, message).putLong(request.forcedRecoveryEpoch());
+        output.putLong(request.requestId());
+        putBytes(request.sources().encode());
+        putBytes(request.heldSources().encode());
+        putCursor(request.cursor());
+      }
+      case PeerMessage.SourcePage page -> {
+        putHeader(SOURCE_PAGE, message).putLong(page.requestId()).putLong(page.index());
+        putCursor(page.nextCursor());
+        putBytes(page.rows());
       }
       case PeerMessage.EntryReply reply -> {
         putHeader(ENTRY_REPLY, message).putLong(reply.requestId());
@@ -209,10 +225,11 @@ public final class PeerFrames {
       case SnapshotAck ack ->
           putHeader(SNAPSHOT_ACK, message).putLong(ack.snapshotId()).putInt(ack.sequence());
       case SnapshotNeeded notice -> putHeader(SNAPSHOT_NEEDED, message).putLong(notice.index());
-      case SnapshotRequest request ->
-          putHeader(SNAPSHOT_REQUEST, message)
-              .putLong(request.snapshotId())
-              .putInt(request.sequence());
+      case SnapshotRequest request -> {
+        putHeader(SNAPSHOT_REQUEST, message).putLong(request.snapshotId());
+        output.putInt(request.sequence());
+        putBytes(request.sources().encode());
+      }
       case SnapshotEnd end -> putHeader(SNAPSHOT_END, message).putLong(end.snapshotId());
       case ArchiveRequest request -> {
         putHeader(ARCHIVE_REQUEST, message)
@@ -353,7 +370,8 @@ public final class PeerFrames {
               getBytes(input));
       case SNAPSHOT_ACK -> new SnapshotAck(shardId, term, input.getLong(), input.getInt());
       case SNAPSHOT_NEEDED -> new SnapshotNeeded(shardId, term, input.getLong());
-      case SNAPSHOT_REQUEST -> new SnapshotRequest(shardId, term, input.getLong(), input.getInt());
+      case SNAPSHOT_REQUEST ->
+          new SnapshotRequest(shardId, term, input.getLong(), input.getInt(), getSources(input));
       case SNAPSHOT_END -> new SnapshotEnd(shardId, term, input.getLong());
       case ARCHIVE_REQUEST ->
           new ArchiveRequest(
@@ -386,7 +404,23 @@ public final class PeerFrames {
               getEntries(input));
       case ENTRY_REQUEST ->
           new PeerMessage.EntryRequest(
-              shardId, input.getLong(), input.getLong(), input.getLong(), input.getLong());
+              shardId,
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              getSources(input));
+      case SOURCE_REQUEST ->
+          new PeerMessage.SourceRequest(
+              shardId,
+              input.getLong(),
+              input.getLong(),
+              getSources(input),
+              getSources(input),
+              getCursor(input));
+      case SOURCE_PAGE ->
+          new PeerMessage.SourcePage(
+              shardId, input.getLong(), input.getLong(), getCursor(input), getBytes(input));
       case ENTRY_REPLY -> new PeerMessage.EntryReply(shardId, input.getLong(), getEntries(input));
       case PING -> new Ping();
       case PONG -> new Pong();
@@ -398,6 +432,14 @@ public final class PeerFrames {
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
       default -> throw GenlockException.invalidArgument("unknown peer message kind " + kind);
     };
+  }
+
+  private static SourceSet getSources(ByteBuffer input) {
+    return SourceSet.decode(getBytes(input));
+  }
+
+  private static PeerMessage.SourceCursor getCursor(ByteBuffer input) {
+    return new PeerMessage.SourceCursor(input.getLong(), input.getLong(), input.getLong());
   }
 
   private static ReferenceTime getTime(ByteBuffer input) {
@@ -480,6 +522,10 @@ public final class PeerFrames {
 
   private ByteBuffer putTime(ReferenceTime time) {
     return output.putLong(time.referenceId()).putLong(time.nanos());
+  }
+
+  private void putCursor(PeerMessage.SourceCursor cursor) {
+    output.putLong(cursor.tablesId()).putLong(cursor.position()).putLong(cursor.offset());
   }
 
   private void putEntries(List<LogEntry> entries) {

@@ -1,6 +1,7 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.store.state.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -190,7 +191,7 @@ public sealed interface PeerMessage {
   record SnapshotNeeded(int shardId, long term, long index) implements PeerMessage {}
 
   /** A cache asks a reader for a {@link SnapshotChunk}. The cache chooses {@code snapshotId}. */
-  record SnapshotRequest(int shardId, long term, long snapshotId, int sequence)
+  record SnapshotRequest(int shardId, long term, long snapshotId, int sequence, SourceSet sources)
       implements PeerMessage {}
 
   /** Either side refuses, abandons or has completed the transfer of a {@link SnapshotRequest}. */
@@ -283,11 +284,41 @@ public sealed interface PeerMessage {
    * Asks a forwarder for the committed entries after {@code heldIndex}, up to {@code lastIndex}.
    */
   record EntryRequest(
-      int shardId, long forcedRecoveryEpoch, long requestId, long heldIndex, long lastIndex)
+      int shardId,
+      long forcedRecoveryEpoch,
+      long requestId,
+      long heldIndex,
+      long lastIndex,
+      SourceSet sources)
       implements PeerMessage {}
 
   /** The first entries of an {@link EntryRequest}, or none if the forwarder cannot supply them. */
   record EntryReply(int shardId, long requestId, List<LogEntry> entries) implements PeerMessage {}
+
+  /**
+   * Where a copy of sources continues.
+   *
+   * @param position a source id in the high half, and the id of its data version in the low half
+   */
+  record SourceCursor(long tablesId, long position, long offset) {
+    static final SourceCursor START = new SourceCursor(0, 0, 0);
+    static final SourceCursor END = new SourceCursor(0, Long.MAX_VALUE, 0);
+  }
+
+  /** Asks a voter for rows of those {@code sources} that are not among {@code heldSources}. */
+  record SourceRequest(
+      int shardId,
+      long forcedRecoveryEpoch,
+      long requestId,
+      SourceSet sources,
+      SourceSet heldSources,
+      SourceCursor cursor)
+      implements PeerMessage {}
+
+  /** Rows as they are after the entry at {@code index}. A refusal returns to the start. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record SourcePage(int shardId, long requestId, long index, SourceCursor nextCursor, byte[] rows)
+      implements PeerMessage {}
 
   /** Fences a durable member during cold recovery and asks for the end of its log. */
   record LogQuery(int shardId, long term) implements PeerMessage {}

@@ -149,7 +149,7 @@ public final class ReplicaSet {
     return context.purger.getPurgedEpoch();
   }
 
-  /** Follows a new image. Only a change of its roster or of any node concerns a replica. */
+  /** Follows a new image. Only a change of its roster, a node or a cell concerns a replica. */
   public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
     hasImage = true;
 
@@ -159,7 +159,7 @@ public final class ReplicaSet {
       for (Erasure erasure : delta.erasures().updated()) {
         newestErasureEpoch = Math.max(newestErasureEpoch, erasure.epoch());
       }
-      if (!delta.nodes().isEmpty()) {
+      if (!delta.nodes().isEmpty() || !delta.cells().isEmpty()) {
         shardIds.addAll(replicas.keySet());
       }
     }

@@ -25,6 +25,8 @@ public final class ReplicationMetrics {
   final Counter publications;
   final Counter publishedBytes;
   final Counter forwardedBytes;
+  final Counter sourceCopies;
+  final Counter appliedRows;
 
   public ReplicationMetrics(MeterRegistry registry) {
     commits = registry.counter("genlock.store.commits");
@@ -47,5 +49,7 @@ public final class ReplicationMetrics {
     publications = registry.counter("genlock.store.publications");
     publishedBytes = registry.counter("genlock.store.published.bytes");
     forwardedBytes = registry.counter("genlock.store.forwarded.bytes");
+    sourceCopies = registry.counter("genlock.store.source.copies");
+    appliedRows = registry.counter("genlock.store.applied.rows");
   }
 }

@@ -174,7 +174,9 @@ final class ShardLog {
       LogEntry entry = uncommitted.removeFirst();
       checkpoints.recordEntry(entry.getBytes().length);
       commitListener.accept(entry);
+      long rowCount = state.getWrittenRowCount();
       state.apply(entry, entries.getBlocks(entry.getIndex()));
+      context.metrics.appliedRows.increment((double) (state.getWrittenRowCount() - rowCount));
       commitIndex++;
       commitTerm = entry.getTerm();
     }

@@ -45,6 +45,7 @@ public final class ShardReplica {
   private final EntryVisibility visibility;
   private final SnapshotDonor snapshotDonor;
   private final ChangeReader changeReader;
+  private final SourceDonor sourceDonor;
   private final ArchiveRepairer archiveRepairer;
   private @Nullable Roster roster;
   private ReplicaRole role;
@@ -79,6 +80,7 @@ public final class ShardReplica {
     snapshotDonor = new SnapshotDonor(this, context);
     changeReader = new ChangeReader(this, context);
     log.addCommitListener(changeReader::recordEntry);
+    sourceDonor = new SourceDonor(this, context);
     archiveRepairer = new ArchiveRepairer(this, context);
     role = new Follower(this, context, 0, "");
   }
@@ -137,6 +139,11 @@ public final class ShardReplica {
     return role instanceof DelayedFollower follower && follower.entries.isReady();
   }
 
+  /** Returns whether this delayed replica answers reads, but not for all sources of its cell. */
+  public boolean lacksSources() {
+    return role instanceof DelayedFollower follower && follower.lacksSources();
+  }
+
   /** Runs {@code task} once every read sees the entries that are applied now, possibly inline. */
   public void runWhenVisible(Runnable task) {
     if (publisher == null) {
@@ -178,6 +185,11 @@ public final class ShardReplica {
     return role instanceof DelayedFollower follower
         ? follower.entries.isReady()
         : getRoster().hasReader(self.nodeId(), self.incarnation()) && !isReceivingSnapshot();
+  }
+
+  /** Must precede the removal of a source's rows. */
+  void endSnapshotTransfers() {
+    snapshotDonor.close();
   }
 
   /** Makes a new replica a delayed one, or passes the roster to it. */
@@ -352,6 +364,7 @@ public final class ShardReplica {
     }
     switch (message) {
       case PeerMessage.Poll poll when publisher != null -> publisher.handlePoll(sender, poll);
+      case PeerMessage.SourceRequest request -> sourceDonor.handleRequest(sender.nodeId(), request);
       case WitnessList list -> {
         if (witnessPoll.updateWitnesses(list)) {
           readBarrier.handleNewWitnesses();

@@ -107,9 +107,11 @@ final class SnapshotDonor {
     if (replica.getTerm() == request.term()
         && roster.term() == request.term()
         && replica.mayDonateSnapshot()
+        && replica.getState().getHeldSources().containsAll(request.sources())
         && context.tryStartTransfer(ReplicaKind.CACHE)) {
       StateScan scan =
           new StateScan(replica.getState(), log.getCommitIndex(), log.getCommitTerm(), false);
+      scan.retainSources(request.sources());
       SnapshotChunk header = createChunk(request, false, scan.getHeader().encode());
       transfersById.put(request.snapshotId(), new Transfer(scan, log.getDiskVersion(), header));
     }

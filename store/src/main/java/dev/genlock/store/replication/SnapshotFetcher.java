@@ -1,6 +1,8 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
 import dev.genlock.store.replication.PeerMessage.SnapshotRequest;
 import java.util.ArrayList;
@@ -95,11 +97,17 @@ final class SnapshotFetcher {
   private String chooseDonor() {
     Roster roster = replica.getRoster();
     List<Roster.Reader> readers = new ArrayList<>(roster.readers());
-    readers.addAll(roster.listDelayedReaders());
+    ClusterImage image = context.session.getImage();
+    SourceSet sources = replica.getState().getLoadedSources();
+    roster.listDelayedReaders().stream()
+        .filter(
+            reader ->
+                image.getTargetSources(reader.nodeId(), roster.keyspaceId()).containsAll(sources))
+        .forEach(readers::add);
     int offset = context.loop.getRandom().nextInt(Math.max(1, readers.size()));
     for (int index = 0; index < readers.size(); index++) {
       String nodeId = readers.get((offset + index) % readers.size()).nodeId();
-      if (context.session.getImage().isLive(nodeId)
+      if (image.isLive(nodeId)
           && !nodeId.equals(context.session.getSelf().nodeId())
           && (hasTimedOut || !nodeId.equals(roster.primary()))) {
         return nodeId;
@@ -125,7 +133,12 @@ final class SnapshotFetcher {
   private void sendRequest(Fetch current) {
     context.links.send(
         current.donorId,
-        new SnapshotRequest(getShardId(), term, current.snapshotId, current.sequence));
+        new SnapshotRequest(
+            getShardId(),
+            term,
+            current.snapshotId,
+            current.sequence,
+            replica.getState().getLoadedSources()));
   }
 
   private int getShardId() {

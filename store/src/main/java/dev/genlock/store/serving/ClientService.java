@@ -137,6 +137,8 @@ public final class ClientService {
   public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {
     if (request.includeMissingValues()) {
       return watchReports.listCounts();
+    } else if (request.includeVectorCounts()) {
+      return readReports.countVectors(loop.getNanoTime());
     } else if (!request.includeRoutes()) {
       return List.of();
     }

@@ -1,15 +1,18 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.image.Cell;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.RosterDelta;
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.protocol.serving.CacheLocation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** An image, with its caches indexed by node as clients receive them. */
 record ClientTopology(ClusterImage image, Map<String, CacheLocation> caches) {
@@ -18,7 +21,9 @@ record ClientTopology(ClusterImage image, Map<String, CacheLocation> caches) {
   /** Returns the topology of {@code newImage}, which shares the index if no shard has changed. */
   @SuppressWarnings("ReferenceEquality") // Images share what has not changed.
   ClientTopology withImage(ClusterImage newImage) {
-    if (newImage.rosters() == image.rosters() && newImage.keyspaces() == image.keyspaces()) {
+    if (newImage.rosters() == image.rosters()
+        && newImage.keyspaces() == image.keyspaces()
+        && newImage.cells() == image.cells()) {
       return new ClientTopology(newImage, caches);
     }
     Map<String, CacheLocation> newCaches = new HashMap<>();
@@ -31,7 +36,22 @@ record ClientTopology(ClusterImage image, Map<String, CacheLocation> caches) {
               .toList(),
           newCaches);
     }
+    newImage.cells().values().forEach(cell -> addServedSources(cell, newImage, newCaches));
     return new ClientTopology(newImage, newCaches);
+  }
+
+  private static void addServedSources(
+      Cell cell, ClusterImage image, Map<String, CacheLocation> caches) {
+    for (Keyspace keyspace : image.keyspaces().values()) {
+      Roster roster = image.rosters().get(keyspace.shardIds().getFirst());
+      SourceSet sources = cell.getServedSources(keyspace.id());
+      if (roster != null && roster.isDelayed() && !sources.isAll()) {
+        cell.nodeIds().stream()
+            .map(caches::get)
+            .filter(Objects::nonNull)
+            .forEach(cache -> cache.servedSources().put(keyspace.id(), sources));
+      }
+    }
   }
 
   private static void addCaches(
@@ -60,6 +80,7 @@ record ClientTopology(ClusterImage image, Map<String, CacheLocation> caches) {
   private static CacheLocation getOrCreate(
       Map<String, CacheLocation> caches, Roster.Reader reader) {
     return caches.computeIfAbsent(
-        reader.nodeId(), id -> new CacheLocation(id, new ArrayList<>(), new ArrayList<>()));
+        reader.nodeId(),
+        id -> new CacheLocation(id, new ArrayList<>(), new ArrayList<>(), new TreeMap<>()));
   }
 }

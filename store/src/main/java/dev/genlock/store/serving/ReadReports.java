@@ -92,6 +92,32 @@ final class ReadReports {
     return result;
   }
 
+  /** Returns only each deployment's number of vectors, without a manifest. */
+  List<NodeStatus.RouteUse> countVectors(long nowNanos) {
+    removeExpiredPeriods(nowNanos);
+    Map<String, Long> counts = new TreeMap<>();
+    for (Period period : periods) {
+      period
+          .byDeployment()
+          .forEach(
+              (name, reads) ->
+                  reads
+                      .values()
+                      .forEach(part -> counts.merge(name, part.vectorCount(), Long::sum)));
+    }
+    return counts.entrySet().stream()
+        .map(
+            count ->
+                new NodeStatus.RouteUse(
+                    count.getKey(),
+                    "",
+                    0,
+                    0,
+                    new ReadStatistics(0, count.getValue(), Map.of(), Map.of()),
+                    null))
+        .toList();
+  }
+
   private void removeExpiredPeriods(long nowNanos) {
     while (!periods.isEmpty() && nowNanos - periods.getFirst().startNanos() > RETENTION_NANOS) {
       periods.removeFirst();

@@ -79,7 +79,9 @@ final class RouteStates {
                     "a generation of manifest " + key.manifestId() + " is retired"))
             .withActiveModel(activeModel);
       }
-      views.add(new RouteState.View(view.number(), view.fingerprint(), view.keyspaceId()));
+      views.add(
+          new RouteState.View(
+              view.number(), view.fingerprint(), view.keyspaceId(), view.sourceId()));
       if (refusal == null && view.state() != GenerationState.READY) {
         refusal =
             new RouteState.Refusal(

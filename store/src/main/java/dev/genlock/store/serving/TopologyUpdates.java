@@ -59,6 +59,7 @@ final class TopologyUpdates {
               || !readers.removed().isEmpty()
               || !ShardLocation.of(before).equals(ShardLocation.of(after));
     }
+    hasChanged |= deltas.stream().anyMatch(delta -> !delta.cells().isEmpty());
     return hasChanged ? Urgency.DEFERRABLE : Urgency.NONE;
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.store.state;
 
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -97,18 +98,33 @@ public final class LogEntry {
 
   /** Returns an entry with the same effect, without the view rows of format 1. */
   public LogEntry removeViewRows() {
+    return retainRows(SourceSet.ALL);
+  }
+
+  /** Returns an entry with all commands, but only the rows of {@code sources}. */
+  public LogEntry retainRows(SourceSet sources) {
     List<TableCommand> commands =
         IntStream.range(0, getCommandCount()).mapToObj(this::getCommand).toList();
-    RowBlockWriter sourceRows = new RowBlockWriter();
-    for (RowBlockReader rows = readSourceRows(); rows.next(); ) {
-      sourceRows.append(rows.getTableId(), rows);
-    }
     return create(
         getTerm(),
         getIndex(),
         getPreviousTerm(),
         getCommitIndex(),
-        new Content(getTimeMicros(), commands, new RowBlockWriter(), sourceRows));
+        new Content(
+            getTimeMicros(),
+            commands,
+            selectRows(readBackfillRows(), sources),
+            selectRows(readSourceRows(), sources)));
+  }
+
+  private static RowBlockWriter selectRows(RowBlockReader rows, SourceSet sources) {
+    RowBlockWriter selected = new RowBlockWriter();
+    while (rows.next()) {
+      if (sources.contains(TableIds.getBaseId(rows.getTableId()))) {
+        selected.append(rows.getTableId(), rows);
+      }
+    }
+    return selected;
   }
 
   /** Returns the encoded entry, which must not be modified. */

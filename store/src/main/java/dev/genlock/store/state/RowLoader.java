@@ -40,8 +40,12 @@ final class RowLoader {
   int addRows(RowBlockReader rows, boolean areUnshared, boolean areInFile) {
     byte[] bytes = rows.getBuffer();
     int rowCount = 0;
-    for (; rows.next(); rowCount++) {
+    while (rows.next()) {
       int tableId = rows.getTableId();
+      if (!state.getLoadedSources().contains(TableIds.getBaseId(tableId))) {
+        continue;
+      }
+      rowCount++;
       if (rows.getRowLength() > 0 && !TableIds.isArchiveRemoval(tableId)) {
         state.recordRowTime(
             RowTrailer.getExpiryMicros(bytes, rows.getRowOffset(), rows.getRowLength()));

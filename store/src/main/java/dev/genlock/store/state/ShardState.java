@@ -1,5 +1,6 @@
 package dev.genlock.store.state;
 
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
@@ -60,6 +61,8 @@ public final class ShardState {
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private volatile @Nullable ReadSchedule readSchedule;
   private @Nullable Consumer<LogEntry> entryListener;
+  private SourceSet loadedSources = SourceSet.ALL;
+  private SourceSet heldSources = SourceSet.ALL;
   private long pendingKeysEpoch;
   private boolean keepsArchives;
   private long erasedEpoch;
@@ -330,6 +333,38 @@ public final class ShardState {
             new RowBlockReader(bytes, offset, endOffset - offset), areUnshared, areInFile);
   }
 
+  public SourceSet getLoadedSources() {
+    return loadedSources;
+  }
+
+  public SourceSet getHeldSources() {
+    return heldSources;
+  }
+
+  /**
+   * Keeps only the rows of the {@code loaded} sources, and lets reads find only the views of the
+   * {@code held} ones among them. Commands still apply to every source.
+   */
+  public void setSources(SourceSet loaded, SourceSet held) {
+    SourceSet loadedBefore = loadedSources;
+    loadedSources = loaded;
+    heldSources = held;
+    for (ShardTable source : sources.values()) {
+      publishViews(source);
+      if (loadedBefore.contains(source.getId()) && !loaded.contains(source.getId())) {
+        SourceTable droppedRows = source.rows;
+        source.rows = memory.createSourceTable(random.nextLong());
+        publishViews(source);
+        dropStagedRows(source);
+        droppedRows.drop();
+      }
+    }
+  }
+
+  private void publishViews(ShardTable source) {
+    source.views.forEach(view -> completeView(view, view.completedEpoch));
+  }
+
   /** Sets the listener that receives each entry after it is applied. */
   public void setEntryListener(@Nullable Consumer<LogEntry> listener) {
     entryListener = listener;
@@ -492,7 +527,7 @@ public final class ShardState {
     source.stagedRows = null;
     int replacedId = source.versionId;
     source.versionId = source.stagedVersionId;
-    source.views.forEach(view -> completeView(view, view.completedEpoch));
+    publishViews(source);
     TableCopy replacedCopy = source.copy;
     source.copy = source.stagedCopy;
     source.stagedCopy = replacedCopy;
@@ -551,7 +586,8 @@ public final class ShardState {
   private void completeView(ShardView view, long backfillEpoch) {
     view.completedEpoch = backfillEpoch;
     ShardTable source = getOrCreateSource(view.getSourceId());
-    source.rows.publishTo(completeViews, view.getId(), backfillEpoch, source.versionId);
+    long version = heldSources.contains(source.getId()) ? backfillEpoch : 0;
+    source.rows.publishTo(completeViews, view.getId(), version, source.versionId);
   }
 
   /** A source is dropped only after its views. */

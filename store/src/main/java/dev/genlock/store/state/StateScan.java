@@ -1,5 +1,6 @@
 package dev.genlock.store.state;
 
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.core.row.RowBlockWriter;
 import java.util.ArrayDeque;
 
@@ -29,6 +30,11 @@ public final class StateScan {
       sourceCopies.add(new SourceCopy(scan.getTableId(), scan));
     }
     header = state.createHeader(index, term);
+  }
+
+  /** Omits the rows of the other sources. */
+  public void retainSources(SourceSet sources) {
+    sourceCopies.removeIf(copy -> !sources.contains(TableIds.getBaseId(copy.tableId)));
   }
 
   public CheckpointHeader getHeader() {

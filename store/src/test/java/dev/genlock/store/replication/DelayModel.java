@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A randomized model of the rules of delayed shards, for one row whose value counts its writes. The
  * commit protocol is reduced to its contract: an entry commits once, no reader lacks it by then,
- * and a voter can learn the commit index. Clocks drift, restart and are suspended.
+ * and a voter can learn the commit index. Clocks drift, restart and are suspended. Entries pass
+ * through forwarders, and replicas drop the row's source and copy it again.
  */
 final class DelayModel {
   private static final long MILLISECOND_NANOS = 1_000_000;
   private static final long DURATION_NANOS = 30_000 * MILLISECOND_NANOS;
   private static final long UNKNOWN_NANOS = Long.MIN_VALUE;
+  private static final int NOT_FOUND = -1;
+  private static final int NO_PAGE = -1;
 
   /** Each disables one rule. */
   enum Mutation {
@@ -47,7 +50,13 @@ final class DelayModel {
     KEEP_CLOCK_AFTER_RESTART,
     SERVE_SNAPSHOT_AT_ONCE,
     SWITCH_WITHOUT_DELAY,
-    RESUME_WRITES_WITHOUT_FENCE
+    RESUME_WRITES_WITHOUT_FENCE,
+    CLOSURE_BEFORE_FORWARDED_ENTRIES,
+    ANSWER_WITHOUT_SOURCE,
+    ACCEPT_FILTERED_REPLY,
+    COPY_BEFORE_FILTERED_ENTRIES,
+    LOAD_EARLY_PAGE,
+    LOAD_LATE_PAGE
   }
 
   private record Event(long timeNanos, long sequence, Runnable task) {}
@@ -57,7 +66,7 @@ final class DelayModel {
 
   private record ClockId(Process voter, int incarnation, long suspendedNanos, long ownSuspended) {}
 
-  private record Waiting(Stamp stamp, ReferenceInterval clock, long closedNanos) {}
+  private record Waiting(Stamp stamp, ReferenceInterval clock, long closedNanos, boolean hasRow) {}
 
   private final SplittableRandom random;
   private final Mutation mutation;
@@ -249,7 +258,12 @@ final class DelayModel {
         return;
       }
       schedule(drawNanos(1_200), this::injectFault);
-      switch (random.nextInt(8)) {
+      switch (random.nextInt(10)) {
+        case 8, 9 -> {
+          if (isDelayed) {
+            choose(replicas).dropSource();
+          }
+        }
         case 0, 1 -> choose(voters).pause(random.nextBoolean());
         case 2, 3 -> failOver(List.of(primary), random.nextBoolean());
         case 4 -> failOver(voters, true);
@@ -417,9 +431,10 @@ final class DelayModel {
           drawLatencyNanos(),
           () -> {
             ReferenceInterval clock = replica.addSample(clockId, sentNanos, timeNanos);
+            Runnable closeTime =
+                () -> replica.closeTime(sentNanos, sentSuspendedNanos, hasUndecided);
             if (heldIndex <= replica.getHeldIndex()) {
-              replica.addEntries(heldIndex, published, clock);
-              replica.closeTime(sentNanos, sentSuspendedNanos, hasUndecided);
+              replica.fetchEntries(heldIndex, published, clock, closeTime);
             }
           });
     }
@@ -442,6 +457,13 @@ final class DelayModel {
     long snapshotVisibleNanos;
     int readyIndex;
 
+    // The steps in which a cell adds the row's source, of which the last makes it readable.
+    boolean requestsSource;
+    int filteredIndex;
+    boolean loadsSource;
+    int pageIndex;
+    boolean holdsSource;
+
     Replica(Shard shard) {
       this.shard = shard;
     }
@@ -460,6 +482,7 @@ final class DelayModel {
       deadlineNanos = UNKNOWN_NANOS;
       readyIndex = Integer.MAX_VALUE;
       appliedIndex = shard.commitIndex;
+      setSource(true);
       runAfter(
           drawLatencyNanos(),
           () -> {
@@ -500,11 +523,72 @@ final class DelayModel {
       return clock;
     }
 
-    void addEntries(int previousIndex, List<Stamp> stamps, ReferenceInterval clock) {
-      for (int offset = getHeldIndex() - previousIndex; offset < stamps.size(); offset++) {
-        waiting.add(new Waiting(stamps.get(offset), clock, closedNanos));
+    /** A forwarder sends the entries later than the voter sent their times. */
+    void fetchEntries(
+        int previousIndex, List<Stamp> stamps, ReferenceInterval clock, Runnable closeTime) {
+      if (mutation == Mutation.CLOSURE_BEFORE_FORWARDED_ENTRIES) {
+        closeTime.run();
       }
-      applyDueEntries();
+      boolean hasRow = requestsSource;
+      runAfter(
+          stamps.isEmpty() || random.nextBoolean() ? 0 : drawNanos(100) + drawLatencyNanos(),
+          () -> {
+            if (hasRow || !requestsSource || mutation == Mutation.ACCEPT_FILTERED_REPLY) {
+              for (int offset = getHeldIndex() - previousIndex; offset < stamps.size(); offset++) {
+                waiting.add(new Waiting(stamps.get(offset), clock, closedNanos, hasRow));
+              }
+              applyDueEntries();
+              closeTime.run();
+            }
+          });
+    }
+
+    private void setSource(boolean isHeld) {
+      requestsSource = isHeld;
+      loadsSource = isHeld;
+      holdsSource = isHeld;
+      pageIndex = NO_PAGE;
+    }
+
+    void dropSource() {
+      if (holdsSource && appliedIndex >= readyIndex) {
+        setSource(false);
+        value = NOT_FOUND;
+        runAfter(
+            drawNanos(1_500),
+            () -> {
+              requestsSource = true;
+              filteredIndex = getHeldIndex();
+              fetchPage();
+            });
+      }
+    }
+
+    private void fetchPage() {
+      if (appliedIndex < filteredIndex && mutation != Mutation.COPY_BEFORE_FILTERED_ENTRIES) {
+        runAfter(INTERVAL_NANOS / 2, this::fetchPage);
+        return;
+      }
+      loadsSource = true;
+      int index = choose(shard.voters).stamps.size() - 1;
+      runAfter(
+          drawLatencyNanos(),
+          () -> {
+            if (index < appliedIndex && mutation != Mutation.LOAD_LATE_PAGE) {
+              runAfter(INTERVAL_NANOS / 2, this::fetchPage);
+            } else {
+              pageIndex = index;
+              loadDuePage();
+            }
+          });
+    }
+
+    private void loadDuePage() {
+      if (pageIndex != NO_PAGE
+          && (pageIndex <= appliedIndex || mutation == Mutation.LOAD_EARLY_PAGE)) {
+        value = shard.values.get(pageIndex);
+        setSource(true);
+      }
     }
 
     void closeTime(long sentNanos, long sentSuspendedNanos, boolean hasUndecided) {
@@ -542,7 +626,9 @@ final class DelayModel {
           return;
         }
         waiting.remove();
-        value = shard.values.get(++appliedIndex);
+        appliedIndex++;
+        value = loadsSource && entry.hasRow ? shard.values.get(appliedIndex) : value;
+        loadDuePage();
         List<Runnable> reads = List.copyOf(heldReads);
         heldReads.clear();
         reads.forEach(Runnable::run);
@@ -572,8 +658,10 @@ final class DelayModel {
       long pendingNanos = waiting.isEmpty() ? closedNanos : getEarliestNanos(waiting.peek());
       if (arrivalNanos < pendingNanos
           || (mutation == Mutation.READ_WITHIN_INTERVAL && !waiting.isEmpty())) {
-        delayedReadCount++;
-        onValue.accept(value);
+        if (holdsSource || mutation == Mutation.ANSWER_WITHOUT_SOURCE) {
+          delayedReadCount++;
+          onValue.accept(value);
+        }
       } else {
         heldReads.add(() -> answerRead(arrivalNanos, onValue));
       }

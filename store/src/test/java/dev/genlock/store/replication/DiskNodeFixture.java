@@ -111,7 +111,8 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
             empty.nodes(),
             rosters,
             erasureEpoch == 0 ? empty.erasures() : TreePMap.singleton(erasure.id(), erasure),
-            ClusterImage.EMPTY.delegateTerms());
+            ClusterImage.EMPTY.delegateTerms(),
+            ClusterImage.EMPTY.cells());
     replicas.updateImage(image, List.of(image.computeDeltaFrom(empty)));
   }
 

@@ -287,6 +287,7 @@ final class ReplicaFixture implements AutoCloseable {
         createDelta(nodes),
         RosterDelta.EMPTY,
         createDelta(List.of()),
+        createDelta(List.of()),
         createDelta(List.of()));
   }
 

@@ -5,6 +5,7 @@ import static dev.genlock.store.replication.ReplicaFixture.SECOND_CACHE_ID;
 import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.SourceSet;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
 import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
@@ -92,7 +93,8 @@ class SnapshotDonorTest {
   }
 
   private void requestChunk(long snapshotId, int sequence) {
-    fixture.deliverMessage(CACHE_ID, new SnapshotRequest(SHARD_ID, 1, snapshotId, sequence));
+    fixture.deliverMessage(
+        CACHE_ID, new SnapshotRequest(SHARD_ID, 1, snapshotId, sequence, SourceSet.ALL));
   }
 
   private List<Long> listEndedIds() {

@@ -64,6 +64,7 @@ public final class CachedImages {
         nodes,
         rosters,
         TreePMap.empty(),
-        ClusterImage.EMPTY.delegateTerms());
+        ClusterImage.EMPTY.delegateTerms(),
+        ClusterImage.EMPTY.cells());
   }
 }

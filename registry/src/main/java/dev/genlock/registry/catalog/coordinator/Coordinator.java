@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Route;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -107,6 +108,10 @@ public final class Coordinator {
 
   public Map<String, Long> getReservedBytes() {
     return services.ledger.getReservedBytes();
+  }
+
+  public Map<String, List<Route>> listPreparedRoutes() {
+    return services.cells.listPreparedRoutes();
   }
 
   /** Passes the encoded reply or failure to {@code sendReply}, exactly once. */

@@ -17,6 +17,7 @@ final class LeaderServices {
   final BackfillTracker backfills;
   final CatalogExporter exporter;
   final DataChangeTracker dataChanges;
+  final CellPreparation cells;
 
   /** A client repeats a slow request under the same key. */
   final SharedTasks<AdminEnvelope> repeatedRequests = new SharedTasks<>();
@@ -37,5 +38,6 @@ final class LeaderServices {
     backfills = new BackfillTracker(leader);
     exporter = new CatalogExporter(leader);
     dataChanges = new DataChangeTracker(leader, monitor);
+    cells = new CellPreparation(leader);
   }
 }

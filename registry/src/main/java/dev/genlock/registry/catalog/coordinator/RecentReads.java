@@ -42,6 +42,7 @@ final class RecentReads {
             0,
             null,
             null,
+            false,
             false);
     SurveyTotals totals = new SurveyTotals(Map.of());
     Map<String, NodeInfo> answeredNodes = new HashMap<>();

@@ -53,7 +53,13 @@ final class RolloutHandlers {
   private static <R extends AdminRequest.Rollout> RequestHandler<R> createRolloutHandler(
       Class<R> type) {
     return RequestHandler.forChange(type)
-        .setPreparation(RolloutHandlers::prepareRollout)
+        .setPreparation(
+            (request, context) ->
+                context
+                    .services
+                    .cells
+                    .awaitSources(request, context)
+                    .thenCompose(_ -> prepareRollout(request, context)))
         .setExecution(
             (request, command) ->
                 RolloutManager.executeRollout(command.editor, request, command.evidence));

@@ -148,6 +148,7 @@ final class ShardSurvey {
             startMicros,
             null,
             null,
+            false,
             false);
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
