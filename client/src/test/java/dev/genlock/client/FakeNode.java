@@ -107,6 +107,11 @@ final class FakeNode {
     return connection;
   }
 
+  /** Answers no read for {@code durationNanos}, like a machine whose host runs something else. */
+  void stall(long durationNanos) {
+    busyUntilNanos = Math.max(busyUntilNanos, cluster.loop.getNanoTime() + durationNanos);
+  }
+
   void kill() {
     dead = true;
     List.copyOf(connections).forEach(FakeConnection::close);

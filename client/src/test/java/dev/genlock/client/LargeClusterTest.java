@@ -18,8 +18,8 @@ class LargeClusterTest extends ClientFixture {
   private final List<GenlockClient> clients = new ArrayList<>();
   private final List<FeatureReader> readers = new ArrayList<>();
   private final Random random = new Random(3);
+  private final List<Long> latenciesNanos = new ArrayList<>();
   private int failureCount;
-  private long maxLatencyNanos;
 
   private void startCluster(int nodeCount, int clientCount, ClientOptions options) {
     cluster.nodes.clear();
@@ -62,8 +62,38 @@ class LargeClusterTest extends ClientFixture {
             .whenComplete(
                 (vector, error) -> {
                   failureCount += error == null ? 0 : 1;
-                  maxLatencyNanos = Math.max(maxLatencyNanos, loop.getNanoTime() - startNanos);
+                  latenciesNanos.add(loop.getNanoTime() - startNanos);
                 });
+  }
+
+  private double computePercentileMillis(double percentile) {
+    latenciesNanos.sort(null);
+    return latenciesNanos.get((int) Math.ceil(percentile / 100 * latenciesNanos.size()) - 1) / 1e6;
+  }
+
+  /** Stalls {@code node} for {@code fraction} of the time, for 12 ms on average. */
+  private void scheduleStalls(FakeNode node, double fraction) {
+    long stallNanos = (long) (random.nextExponential() * 12e6);
+    node.stall(stallNanos);
+    loop.schedule(
+        stallNanos + (long) (random.nextExponential() * 12e6 * (1 - fraction) / fraction),
+        () -> scheduleStalls(node, fraction));
+  }
+
+  /** Starts 3 nodes and 12 clients, in three zones. Round trips have a p95 of about 5 ms. */
+  private void startNoisyCell(double... stalledFractions) {
+    startCluster(3, 0, ClientOptions.DEFAULT);
+    for (int i = 0; i < 12; i++) {
+      clients.add(connect(ClientOptions.DEFAULT.withZone("zone-" + i % 3)));
+      readers.add(openReader());
+    }
+    for (int i = 0; i < 3; i++) {
+      FakeNode node = getNode("n" + i);
+      node.jitterNanos = () -> (long) (random.nextExponential() * 1_200_000);
+      scheduleStalls(node, stalledFractions[i]);
+    }
+    offerReads(10);
+    latenciesNanos.clear();
   }
 
   private IntSummaryStatistics summarizeNodes(ToIntFunction<FakeNode> getCount) {
@@ -79,10 +109,37 @@ class LargeClusterTest extends ClientFixture {
 
     IntSummaryStatistics rates = summarizeNodes(node -> node.readCount);
     assertThat((double) rates.getMax()).isLessThan(1.3 * rates.getAverage());
-    assertThat((double) rates.getSum()).isLessThan(1.01 * READS_PER_SECOND * clients.size());
+    // One read in 17 may be hedged needlessly.
+    assertThat((double) rates.getSum()).isLessThan(1.06 * READS_PER_SECOND * clients.size());
     assertThat(summarizeNodes(node -> node.acceptedCount).getSum())
         .isLessThanOrEqualTo(4L * clients.size());
     assertThat(failureCount).isZero();
+  }
+
+  @Test
+  void clientsLeaveANodeOfTheirZoneThatOftenStalls() {
+    startNoisyCell(0.25, 0.005, 0.005);
+
+    int stallingNodeReadCount = 0;
+    for (int second = 0; second < 30; second++) {
+      offerReads(1);
+      stallingNodeReadCount += getNode("n0").readCount;
+    }
+
+    assertThat(stallingNodeReadCount).isLessThan(latenciesNanos.size() / 10);
+    assertThat(computePercentileMillis(99)).isLessThan(8);
+  }
+
+  @Test
+  void hedgesHideTheStallsOfAllNodes() {
+    startNoisyCell(0.05, 0.05, 0.05);
+
+    offerReads(30);
+
+    assertThat(computePercentileMillis(99)).isLessThan(10);
+    assertThat(clients)
+        .extracting(GenlockClient::getCounters)
+        .allMatch(counters -> counters.readMessageCount() < 1.12 * counters.readCount());
   }
 
   @Test
@@ -113,7 +170,7 @@ class LargeClusterTest extends ClientFixture {
     offerReads(2);
 
     assertThat(failureCount).isZero();
-    assertThat(maxLatencyNanos).isLessThan(25_000_000);
+    assertThat(computePercentileMillis(100)).isLessThan(25);
   }
 
   @Test

@@ -4,8 +4,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Orders equally healthy links. The random rank keeps a lightly loaded client on the same nodes and
- * spreads different clients. Reads in flight outweigh it once the client is busy, and so does a
- * longer round trip. Loop only.
+ * spreads different clients. Reads in flight outweigh it once the client is busy, and so do a
+ * longer round trip and lost hedges. Loop only.
  */
 public final class NodeCost {
   private static final int COST_PER_READ = 64;
@@ -22,12 +22,19 @@ public final class NodeCost {
   /** Limits the effect of one stall on the mean round trip. */
   private static final long MAX_ROUND_TRIP_NANOS = 20_000_000L;
 
+  /** One recent loss outweighs the rank, and three outweigh the zone. */
+  private static final int COST_PER_LOST_HEDGE = 3 * RANK_COUNT / 2;
+
+  /** A busy client loses many hedges in one stall. */
+  private static final int MAX_LOST_HEDGE_COST = 8 * COST_PER_LOST_HEDGE;
+
   /** The low bits only order the links of one rank, of which a large cluster has several. */
   private final int randomOrder;
 
   private boolean inOtherZone;
   private boolean preferred;
   private long meanRoundTripNanos;
+  private int lostHedgeCost;
   private int idleCost;
   private int inFlightReadCount;
   private int bufferedReadCount;
@@ -95,6 +102,19 @@ public final class NodeCost {
     recordRoundTrip(MAX_ROUND_TRIP_NANOS);
   }
 
+  /** Records that another node answered a read first, although it was asked later. */
+  public void recordLostHedge() {
+    lostHedgeCost = Math.min(MAX_LOST_HEDGE_COST, lostHedgeCost + COST_PER_LOST_HEDGE);
+    updateIdleCost();
+  }
+
+  /** Removes an eighth of the cost of lost hedges, and returns whether none is left. */
+  public boolean decayLostHedges() {
+    lostHedgeCost = lostHedgeCost * 7 / 8;
+    updateIdleCost();
+    return lostHedgeCost == 0;
+  }
+
   /** Halves the mean round trip in 180 calls, so that a node that was slow is tried again. */
   void decayRoundTrip() {
     meanRoundTripNanos -= meanRoundTripNanos >> 8;
@@ -106,6 +126,7 @@ public final class NodeCost {
     idleCost =
         (preferred ? -RANK_COUNT / 4 : randomOrder / RANK_COUNT)
             + (inOtherZone ? OTHER_ZONE_COST : 0)
+            + lostHedgeCost
             + (int)
                 (Math.max(0, roundTripNanos - FREE_ROUND_TRIP_NANOS) / ROUND_TRIP_NANOS_PER_COST);
   }

@@ -1,6 +1,7 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.NodeLink;
+import org.jspecify.annotations.Nullable;
 
 /** One read frame in flight: some keys of one call, sent to one node. */
 final class ReadAttempt {
@@ -16,6 +17,9 @@ final class ReadAttempt {
 
   final long sentNanos;
   int requestId;
+
+  /** For a hedge, the node that was late. */
+  @Nullable NodeLink lateLink;
 
   /** When the frame was written to its socket, which {@link ReadBatcher} may postpone. */
   long writtenNanos;

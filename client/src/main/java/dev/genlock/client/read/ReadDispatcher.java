@@ -269,6 +269,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     }
     long roundTripNanos = arrivalNanos - attempt.sentNanos;
     long clusterMicros = LittleEndian.getLong(frame, offset + ReadFrames.REPLY_CLUSTER_TIME_OFFSET);
+    hedger.recordUsedReply(attempt);
     overload.recordReply(roundTripNanos, call.rowOffsets.length, arrivalNanos);
     call.epoch = Math.min(call.epoch, epoch);
     call.maxRoundTripNanos = Math.max(call.maxRoundTripNanos, roundTripNanos);

@@ -25,6 +25,7 @@ final class ReadHedger {
   private final ReadBatcher batcher;
   private final ReadCompleter completer;
   private final EarliestTimer timer;
+  private final LostHedges lostHedges = new LostHedges();
 
   long hedgeCount;
 
@@ -49,7 +50,15 @@ final class ReadHedger {
     timer = new EarliestTimer(loop, this::checkDueAttempts);
   }
 
+  /** Records that a call has used the reply to {@code attempt}. */
+  void recordUsedReply(ReadAttempt attempt) {
+    if (attempt.lateLink != null && attempt.lateLink != attempt.link) {
+      lostHedges.recordLoss(attempt.lateLink);
+    }
+  }
+
   void watchAttempt(ReadAttempt attempt) {
+    lostHedges.recordFrame();
     scheduleCheck(
         attempt, overload.getHedgeDelayNanos(attempt.call.rowOffsets.length), attempt.sentNanos);
   }
@@ -150,6 +159,11 @@ final class ReadHedger {
       return false;
     }
     selector.assignKeys(call, missing, worstHealth, nowNanos);
+    for (KeyLookup lookup : missing) {
+      if (lookup.attempt != null && lookup.attempt != attempt) {
+        lookup.attempt.lateLink = link;
+      }
+    }
     call.overdueHedgeCount = Math.min(Integer.SIZE, call.overdueHedgeCount + (isOverdue ? 1 : 0));
     return true;
   }

@@ -8,6 +8,7 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class ReaderBalancer {
 
   private final ClientContext context;
   private @Nullable NodeLink preferredLink;
+  private boolean hasRead;
   private long startNanos;
   private long nextSurveyNanos;
   private int preferredReadCount;
@@ -32,10 +34,13 @@ final class ReaderBalancer {
     this.context = context;
   }
 
-  /** Records a read from {@code link}, which is one of more {@code readers} than a subset holds. */
+  /** Records a read from {@code link}, which is one of several {@code readers}. */
   void recordRead(ReaderSet readers, NodeLink link, long nowNanos) {
-    if (preferredLink == null) {
+    if (preferredLink == null && needsBalancing(readers)) {
       setPreferredLink(link, nowNanos);
+    }
+    if (!hasRead) {
+      hasRead = true;
       scheduleSurvey(nowNanos - INTERVAL_NANOS / 4);
     }
     preferredReadCount += link == preferredLink ? 1 : 0;
@@ -45,18 +50,28 @@ final class ReaderBalancer {
     }
   }
 
+  /** The subset of fewer readers is the same in all clients, whose costs then spread the reads. */
+  private static boolean needsBalancing(ReaderSet readers) {
+    return readers.links.length > ReaderSet.MIN_SUBSET_SIZE;
+  }
+
   private void scheduleSurvey(long fromNanos) {
     nextSurveyNanos =
         fromNanos + INTERVAL_NANOS / 2 + context.loop.getRandom().nextLong(INTERVAL_NANOS);
   }
 
   private void surveySubset(ReaderSet readers, long nowNanos) {
-    Survey survey = new Survey(preferredReadCount * 1e9 / (nowNanos - startNanos));
-    startNanos = nowNanos;
-    preferredReadCount = 0;
+    Consumer<NodeLink> askNode =
+        link ->
+            link.sendRequest(new ClientRequest.Ping(), NodeLink.PING_TIMEOUT_NANOS, reply -> {});
+    if (needsBalancing(readers)) {
+      askNode = new Survey(preferredReadCount * 1e9 / (nowNanos - startNanos))::askNode;
+      startNanos = nowNanos;
+      preferredReadCount = 0;
+    }
     for (int i = 0, end = readers.findSubsetEnd(ReaderSet.MIN_SUBSET_SIZE); i < end; i++) {
       if (readers.links[i].getHealth(nowNanos).isBetterThan(LinkHealth.SUSPECT)) {
-        survey.askNode(readers.links[i]);
+        askNode.accept(readers.links[i]);
       }
     }
   }

@@ -129,7 +129,7 @@ final class ReaderSelector {
         return null;
       }
     }
-    if (fewest.links.length > ReaderSet.MIN_SUBSET_SIZE) {
+    if (fewest.links.length > 1) {
       balancer.recordRead(fewest, best, nowNanos);
     }
     return best;
