@@ -4,10 +4,10 @@ import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.transport.EventLoop;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -32,7 +32,12 @@ public final class ClientContext {
   private final AtomicLong newestEpoch = new AtomicLong();
   private final AtomicLong requiredEpoch;
 
-  private final Map<CompletableFuture<?>, ErrorCode> codesOnClose = new LinkedHashMap<>();
+  private record Operation(CompletableFuture<?> future, ErrorCode codeOnClose) {}
+
+  /** Lock-free, so that the loop never waits for a preempted caller of a lower priority. */
+  private final Map<Long, Operation> unfinishedOperations = new ConcurrentSkipListMap<>();
+
+  private final AtomicLong operationCount = new AtomicLong();
 
   private volatile @Nullable GenlockException clusterRefusal;
   private volatile boolean closed;
@@ -147,13 +152,15 @@ public final class ClientContext {
   public <T> CompletableFuture<T> submit(
       ErrorCode codeOnClose, Consumer<CompletableFuture<T>> operation) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    synchronized (this) {
-      if (closed) {
-        return CompletableFuture.failedFuture(createClosedError(ErrorCode.UNAVAILABLE));
-      }
-      codesOnClose.put(future, codeOnClose);
+    Long id = operationCount.incrementAndGet();
+    unfinishedOperations.put(id, new Operation(future, codeOnClose));
+    // A concurrent close either finds the operation, or has already set the flag.
+    if (closed) {
+      unfinishedOperations.remove(id);
+      return CompletableFuture.failedFuture(createClosedError(ErrorCode.UNAVAILABLE));
     }
-    CompletableFuture<T> unused = future.whenComplete((result, error) -> forgetFuture(future));
+    CompletableFuture<T> unused =
+        future.whenComplete((result, error) -> unfinishedOperations.remove(id));
     loop.execute(
         () -> {
           try {
@@ -165,10 +172,6 @@ public final class ClientContext {
           }
         });
     return future;
-  }
-
-  private synchronized void forgetFuture(CompletableFuture<?> future) {
-    codesOnClose.remove(future);
   }
 
   public boolean isClosed() {
@@ -183,11 +186,9 @@ public final class ClientContext {
   }
 
   public void failUnfinishedFutures() {
-    Map<CompletableFuture<?>, ErrorCode> unfinished;
-    synchronized (this) {
-      unfinished = new LinkedHashMap<>(codesOnClose);
+    for (Operation operation : unfinishedOperations.values()) {
+      operation.future.completeExceptionally(createClosedError(operation.codeOnClose));
     }
-    unfinished.forEach((future, code) -> future.completeExceptionally(createClosedError(code)));
   }
 
   public static GenlockException createClosedError(ErrorCode code) {
