@@ -1,15 +1,18 @@
 package dev.genlock.registry.placement;
 
+import com.google.common.collect.Sets;
 import dev.genlock.core.image.Cell;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Divides the delayed replicas into cells with members in different zones. A reserve stays outside
@@ -23,26 +26,38 @@ final class CellMembership {
 
   /**
    * @param replicaNodes those that may be members, failed ones included
-   * @param mayJoin whether a node may become a member now
+   * @param rosters those of the shards that the cells partition
    */
   static List<CellDraft> draftCells(
-      ClusterImage image, List<NodeInfo> replicaNodes, Predicate<NodeInfo> mayJoin) {
+      ClusterImage image, List<NodeInfo> replicaNodes, List<Roster> rosters) {
     int cellSize = Math.clamp(replicaNodes.size() / MAX_CELL_SIZE, 1, MAX_CELL_SIZE);
     int reserveSize = Math.max(cellSize, replicaNodes.size() / NODES_PER_RESERVED_NODE);
     List<NodeInfo> spareNodes = new ArrayList<>(replicaNodes);
     List<CellDraft> cells = new ArrayList<>();
+    Set<NodeInfo> reserve =
+        replicaNodes.stream()
+            .filter(
+                node -> rosters.stream().allMatch(roster -> roster.target().hasCache(node.id())))
+            .collect(Collectors.toSet());
     for (Cell cell : image.cells().values()) {
       List<NodeInfo> members =
           spareNodes.stream().filter(node -> cell.nodeIds().contains(node.id())).toList();
-      if (!members.isEmpty() && spareNodes.size() - members.size() >= reserveSize) {
+      Set<NodeInfo> remaining = Sets.difference(reserve, Set.copyOf(members)).immutableCopy();
+      if (!members.isEmpty()
+          && remaining.size() >= reserveSize
+          && remaining.stream().anyMatch(NodeInfo::live)) {
+        reserve = remaining;
         spareNodes.removeAll(members);
         cells.add(
             new CellDraft(
                 cell.id(), members.stream().map(NodeInfo::id).toList(), cell.deployments()));
       }
     }
-    // Failed nodes and those that are still copying are no reserve.
-    spareNodes.removeIf(mayJoin.negate());
+    // Failed nodes and those that are still copying can be neither new members nor their reserve.
+    spareNodes.removeIf(
+        node ->
+            rosters.isEmpty()
+                || !rosters.stream().allMatch(roster -> roster.hasDelayedReader(node.id())));
     for (CellDraft cell : cells) {
       while (cell.nodeIds.size() < cellSize && spareNodes.size() > reserveSize) {
         addMember(cell, spareNodes, image);

@@ -137,12 +137,7 @@ final class CellPlanner {
             .flatMap(keyspace -> keyspace.shardIds().stream())
             .map(image.rosters()::get)
             .toList();
-    return CellMembership.draftCells(
-        image,
-        nodes,
-        node ->
-            !partitioned.isEmpty()
-                && partitioned.stream().allMatch(roster -> roster.hasDelayedReader(node.id())));
+    return CellMembership.draftCells(image, nodes, partitioned);
   }
 
   /** {@code isHeld} says that the members hold the {@code needed} sources. */
