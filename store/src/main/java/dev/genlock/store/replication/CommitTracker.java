@@ -97,7 +97,12 @@ final class CommitTracker {
     self = context.session.getSelf();
     planner =
         new VisibilityPlanner(
-            shardId, context, log, streams, time -> announceSchedule(time, false));
+            shardId,
+            context,
+            log,
+            replica.getState().getReadSamples(),
+            streams,
+            time -> announceSchedule(time, false));
   }
 
   Phase getPhase() {

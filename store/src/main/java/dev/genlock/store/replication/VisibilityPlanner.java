@@ -8,6 +8,7 @@ import dev.genlock.store.lease.ReferenceInterval;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ReadSamples;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * affects what they return.
  *
  * <p>The time covers the usual duration of the replication, the confirmation and the notice to the
- * readers. An entry that was appended without a time gets one if it stalls while its rows are being
- * read.
+ * readers. The entries of a small shard get a time only while they write <i>hot rows</i>, which
+ * many reads would find pending, or if they stall while their rows are being read.
  */
 final class VisibilityPlanner {
   /** An entry without a time has stalled after this, and after twice the usual duration. */
@@ -27,11 +28,15 @@ final class VisibilityPlanner {
   /** Longer postponements would delay the end of a stall, and shorter ones cost more frames. */
   private static final long POSTPONEMENT_NANOS = 50_000_000;
 
+  /** Reads of hot rows are held for 1 to 2 ms per entry, which this makes a small part. */
+  private static final long MIN_HOT_LEAD_NANOS = 20_000_000;
+
   private static final long MAX_LEAD_NANOS = 1_000_000_000L;
 
   private final int shardId;
   private final ReplicaContext context;
   private final ShardLog log;
+  private final ReadSamples readSamples;
   private final PeerStreamSet streams;
   private final Consumer<ReferenceTime> onPostponed;
   private final RecentDurations replicationDurations = new RecentDurations();
@@ -45,11 +50,13 @@ final class VisibilityPlanner {
       int shardId,
       ReplicaContext context,
       ShardLog log,
+      ReadSamples readSamples,
       PeerStreamSet streams,
       Consumer<ReferenceTime> onPostponed) {
     this.shardId = shardId;
     this.context = context;
     this.log = log;
+    this.readSamples = readSamples;
     this.streams = streams;
     this.onPostponed = onPostponed;
   }
@@ -67,14 +74,20 @@ final class VisibilityPlanner {
     phaseStartNanos = context.loop.getNanoTime();
     VisibilitySettings settings = context.visibilitySettings;
     long replicationNanos = replicationDurations.estimateNanos();
-    if (mayHaveTime
-        && streams.getAll().size() >= settings.minPeerCount()
-        && replicationNanos >= settings.minReplicationNanos()
-        && !isIdleShard()) {
-      // A round has room for the usual variation, and a postponement covers the rest.
-      tryPostpone(
-          isRelayed() ? replicationDurations.getMedianNanos() : replicationNanos,
-          estimateNoticeNanos());
+    if (!mayHaveTime || isIdleShard()) {
+      return;
+    }
+    readSamples.compareEntry(log.collectPendingKeys());
+    long noticeNanos = estimateNoticeNanos();
+    // A round has room for the usual variation, and a postponement covers the rest.
+    long decisionNanos = isRelayed() ? replicationDurations.getMedianNanos() : replicationNanos;
+    if (readSamples.hasHotRows()) {
+      // The decision and its notices get equal parts of any spare time.
+      long marginNanos = Math.max(0, MIN_HOT_LEAD_NANOS - decisionNanos - noticeNanos) / 2;
+      tryPostpone(decisionNanos + marginNanos, noticeNanos + marginNanos);
+    } else if (streams.getAll().size() >= settings.minPeerCount()
+        && replicationNanos >= settings.minReplicationNanos()) {
+      tryPostpone(decisionNanos, noticeNanos);
     }
   }
 

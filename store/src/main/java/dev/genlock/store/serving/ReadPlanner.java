@@ -61,6 +61,7 @@ final class ReadPlanner {
   private final List<ShardState> blockedShards = new ArrayList<>();
   private final DelayCheck delayCheck = new DelayCheck();
   private int keysUntilSample;
+  private int sampleCount;
   private int remainingProjectorCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
@@ -276,6 +277,8 @@ final class ReadPlanner {
         if (--keysUntilSample < 0) {
           keysUntilSample = KEYS_PER_SAMPLE - 1;
           shard.addReadKeyCount(KEYS_PER_SAMPLE);
+          shard.getReadSamples().addRead(sourceIds[firstLookup + sampleCount % viewCount], hash);
+          sampleCount = (sampleCount + 1) & Integer.MAX_VALUE;
         }
         for (int planned = firstLookup; planned < firstLookup + viewCount; planned++) {
           if (keyIndex > 0) {

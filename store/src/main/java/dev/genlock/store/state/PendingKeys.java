@@ -95,12 +95,17 @@ public final class PendingKeys {
   /** Must be called after the read has arrived, because it may read the clock. */
   public boolean contains(int sourceId, long keyHash) {
     return this != NONE
-        && (slots[findSlot(slots, combine(sourceId, keyHash))] != 0
+        && (hasElement(combine(sourceId, keyHash))
             || (switchedTableIds != null && switchedTableIds.get(sourceId)))
         && (hiding == null || hiding.clock.getLeaseNanoTime() - hiding.endNanos >= 0);
   }
 
-  private static long combine(int sourceId, long keyHash) {
+  /** {@code element} is a result of {@link #combine}. */
+  boolean hasElement(long element) {
+    return slots[findSlot(slots, element)] != 0;
+  }
+
+  static long combine(int sourceId, long keyHash) {
     return (keyHash + sourceId * 0x9E3779B97F4A7C15L) | Long.MIN_VALUE;
   }
 

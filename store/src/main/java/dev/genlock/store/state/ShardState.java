@@ -55,6 +55,7 @@ public final class ShardState {
   private final RowLoader loader = new RowLoader(this);
   private final TableDirectory completeViews = new TableDirectory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
+  private final ReadSamples readSamples = new ReadSamples();
   private final LongAdder readKeyCount = new LongAdder();
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private final AtomicInteger pinCount = new AtomicInteger();
@@ -189,6 +190,11 @@ public final class ShardState {
   /** Thread-safe. */
   public void addReadKeyCount(int count) {
     readKeyCount.add(count);
+  }
+
+  /** Thread-safe. */
+  public ReadSamples getReadSamples() {
+    return readSamples;
   }
 
   public long getReadKeyCount() {

@@ -5,6 +5,9 @@ import static dev.genlock.store.replication.EntryVisibilityTest.REFERENCE_ID;
 import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
@@ -12,8 +15,11 @@ import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
+import dev.genlock.store.state.LogEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The primary "a" of term 1, whose followers "b" and "c" have the replica ids 20 and 30. */
 class VisibilityPlannerTest {
@@ -81,6 +87,31 @@ class VisibilityPlannerTest {
       fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, 4));
 
       assertThat(listTimes(fixture)).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 0, true", "8, 56, true", "4, 60, false", "0, 64, false"})
+  void entryOfASmallShardGetsATimeWhileItWritesAnEighthOfTheReadRows(
+      int writtenRowReadCount, int otherRowReadCount, boolean hasTime) {
+    try (ReplicaFixture fixture = startWithoutEntry(VisibilitySettings.DEFAULT)) {
+      byte[] key = KeyCodec.encodeInt64(1);
+      RowBlockWriter rows = new RowBlockWriter();
+      rows.append(7, key, 0, key.length, new byte[0], 0, 0);
+      for (int index = 3; index < 8 && listTimes(fixture).isEmpty(); index++) {
+        for (int count = 0; count < writtenRowReadCount + otherRowReadCount; count++) {
+          long hash = KeyHash.computeInt64(count < writtenRowReadCount ? 1 : 2);
+          fixture.replica.getState().getReadSamples().addRead(7, hash);
+        }
+        fixture
+            .replica
+            .getPrimary()
+            .append(new LogEntry.Content(0, List.of(), new RowBlockWriter(), rows));
+        acknowledgeByVoters(fixture, index);
+        fixture.deliverMessage("b", new Confirmation(SHARD_ID, 1, index));
+      }
+
+      assertThat(listTimes(fixture).isEmpty()).isNotEqualTo(hasTime);
     }
   }
 
