@@ -129,8 +129,26 @@ MUTATIONS = [
         "AggregateReadsTest",
     ),
     Mutation(
+        "event-head-sealed-during-read",
+        [
+            (
+                "AggregateReads",
+                "key.sealedVersion != KeyReference.getSealedVersion(cursor.reader.chunk)",
+                "false",
+            )
+        ],
+        "store",
+        "AggregateReadsTest",
+    ),
+    Mutation(
+        "event-cached-row-after-write",
+        [("EventTable", "KeyReference.incrementVersion(headRecord);", "")],
+        "store",
+        "AggregateReadsTest",
+    ),
+    Mutation(
         "event-write-during-build",
-        [("TableSummaries", "if (identity.compareTo(summary.start) < 0)", "if (false)")],
+        [("TableSummaries", "identity.compareTo(summary.start) >= 0", "true")],
         "store",
         "AggregateReadsTest",
     ),

@@ -79,16 +79,20 @@ final class CompositeKernel extends WordKernel {
   void finish(long[] words, long readMicros, AggregateResult result) {}
 
   /**
-   * Computes {@code result} for one lane of the state that the last read of a summary left in it.
+   * Computes {@code result} for one lane of the state that the last read of a summary left in it,
+   * together with {@code other}, which has the lane's function.
    */
-  void finishLane(int lane, long readMicros, AggregateResult result) {
-    if (result.stateWords[offsets[lane]] != 0) {
+  void finishLane(int lane, WordState other, long readMicros, AggregateResult result) {
+    if (result.stateWords[offsets[lane]] != 0 || other.hasError) {
       result.setError();
       return;
     }
     WordKernel kernel = kernels[lane];
     for (int index = 0; index < kernel.wordCount; index++) {
       result.laneWords[index] = result.stateWords[offsets[lane] + 1 + index];
+    }
+    if (other.eventCount > 0) {
+      kernel.merge(result.laneWords, 0, other.words, 0);
     }
     kernel.finish(result.laneWords, readMicros, result);
   }

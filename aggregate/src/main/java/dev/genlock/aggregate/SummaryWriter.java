@@ -12,18 +12,25 @@ public final class SummaryWriter {
   private final GroupInputs oldInputs;
   private final GroupInputs newInputs;
   private final int accumulatorCount;
+  private final boolean canOmitEvents;
 
   public SummaryWriter(ViewAggregator view) {
     this.view = view;
     groups = view.groups;
     oldInputs = new GroupInputs(view);
     newInputs = new GroupInputs(view);
+    canOmitEvents = Arrays.stream(groups).allMatch(group -> group.kernel != null);
     accumulatorCount = Arrays.stream(groups).mapToInt(group -> group.laneFeatures.length).sum();
   }
 
   /** Returns the summary of a key without events. */
   public ViewSummary createSummary() {
     return new ViewSummary(view);
+  }
+
+  /** Returns whether {@link ViewReader#readSummary} can add events that a summary lacks. */
+  public boolean canOmitEvents() {
+    return canOmitEvents;
   }
 
   public int getAccumulatorCount() {

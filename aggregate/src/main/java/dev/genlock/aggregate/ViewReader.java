@@ -1,7 +1,10 @@
 package dev.genlock.aggregate;
 
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.Aggregation;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,10 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the generation row of some features of one view, from a key's events or its summary. It
- * allocates only while its buffers grow. One thread creates and uses it.
+ * Computes the generation row of some features of one view, from a key's events or its summary. One
+ * thread creates and uses it.
  *
  * <p>A scan visits each event once. Features that differ only in their windows share a state, which
  * gives each its result when the scan passes the start of its window.
@@ -51,6 +55,7 @@ public final class ViewReader {
   }
 
   private final ViewAggregator view;
+  private final BitSet selectedFeatures;
   private final EventInputs inputs;
   private final RowWriter row;
   private final ResultWriter results;
@@ -58,6 +63,9 @@ public final class ViewReader {
   private final Event event = new Event();
   private final SharedState[] states;
   private final boolean needsIds;
+
+  /** False if a result changes between two steps of its window. */
+  private final boolean isCacheable;
 
   // By column of the row.
   private final int[] features;
@@ -81,8 +89,14 @@ public final class ViewReader {
   private long validUntilMicros = Long.MIN_VALUE;
   private int length;
 
+  /** Holds the row of the last read if {@code isRowCopied}. */
+  private byte[] copiedRow = {};
+
+  private boolean isRowCopied;
+
   public ViewReader(ViewAggregator view, BitSet selectedFeatures) {
     this.view = view;
+    this.selectedFeatures = selectedFeatures;
     inputs = EventInputs.createForStoredRows(view, selectedFeatures);
     row = new RowWriter(view.getOutputLayout().selectColumns(selectedFeatures));
     results = new ResultWriter(row);
@@ -92,6 +106,10 @@ public final class ViewReader {
     sortedColumns = new int[features.length];
     statesByColumn = new SharedState[features.length];
     states = createStates();
+    isCacheable =
+        Arrays.stream(aggregates)
+            .noneMatch(
+                aggregate -> aggregate.accumulator().function == AggregateFunction.DECAYED_SUM);
     needsIds = Arrays.stream(states).anyMatch(shared -> shared.state instanceof ListState);
     groupIndexes = new int[features.length];
     laneIndexes = new int[features.length];
@@ -186,36 +204,51 @@ public final class ViewReader {
 
   /** Computes the row from {@code rows}, which must be before the newest event. */
   public Outcome scanEvents(EventRows rows, int maxEventCount) {
+    return computeRow(rows, maxEventCount, null);
+  }
+
+  /**
+   * Computes the row from {@code summary}, which belongs to a compilation of the same view, and the
+   * other events in {@code rows}. Unless {@link SummaryWriter#canOmitEvents}, there must be none.
+   */
+  public Outcome readSummary(ViewSummary summary, EventRows rows) {
+    return computeRow(rows, Integer.MAX_VALUE, summary);
+  }
+
+  private Outcome computeRow(EventRows rows, int maxEventCount, @Nullable ViewSummary summary) {
     beginRow();
     for (SharedState shared : states) {
       shared.state.clear();
     }
-    int finishedCount = 0;
-    for (int eventCount = 0; finishedCount < completeCount; eventCount++) {
-      if (!rows.moveToPrevious()) {
-        break;
+    int eventCount = 0;
+    boolean hasEvent = completeCount > 0 && rows.moveToPrevious();
+    for (int index = 0; index < completeCount; index++) {
+      int column = sortedColumns[index];
+      long windowStartMicros = startMicros[column];
+      for (; hasEvent; hasEvent = rows.moveToPrevious()) {
+        EventRows.Row stored = rows.getRow();
+        event.timeMicros = stored.getTimeMicros();
+        if (event.timeMicros < windowStartMicros) {
+          break;
+        } else if (eventCount++ == maxEventCount) {
+          return Outcome.TOO_MANY_EVENTS;
+        } else if (!inputs.trySelect(stored)) {
+          return Outcome.UNREADABLE;
+        }
+        if (needsIds) {
+          event.setIdentity(stored);
+        }
+        addEvent(event.timeMicros);
       }
-      EventRows.Row stored = rows.getRow();
-      long timeMicros = stored.getTimeMicros();
-      while (finishedCount < completeCount
-          && timeMicros < startMicros[sortedColumns[finishedCount]]) {
-        finishColumn(sortedColumns[finishedCount++]);
+      if (summary == null) {
+        statesByColumn[column].state.finish(readMicros, result);
+      } else {
+        Outcome outcome = finishWithSummary(summary, index);
+        if (outcome != Outcome.COMPLETE) {
+          return outcome;
+        }
       }
-      if (finishedCount == completeCount) {
-        break;
-      } else if (eventCount == maxEventCount) {
-        return Outcome.TOO_MANY_EVENTS;
-      } else if (!inputs.trySelect(stored)) {
-        return Outcome.UNREADABLE;
-      }
-      if (needsIds) {
-        event.setIdentity(stored);
-      }
-      event.timeMicros = timeMicros;
-      addEvent(timeMicros);
-    }
-    while (finishedCount < completeCount) {
-      finishColumn(sortedColumns[finishedCount++]);
+      results.writeResult(column, aggregates[column], result);
     }
     length = row.finish();
     return Outcome.COMPLETE;
@@ -232,39 +265,63 @@ public final class ViewReader {
     }
   }
 
-  private void finishColumn(int column) {
-    statesByColumn[column].state.finish(readMicros, result);
-    results.writeResult(column, aggregates[column], result);
-  }
-
-  /** Computes the row from {@code summary}, which belongs to a compilation of the same view. */
-  public Outcome readSummary(ViewSummary summary) {
-    beginRow();
-    int previous = -1;
-    for (int index = 0; index < completeCount; index++) {
-      int column = sortedColumns[index];
-      int groupIndex = groupIndexes[column];
-      if (previous < 0
-          || groupIndexes[previous] != groupIndex
-          || startMicros[previous] != startMicros[column]) {
-        Summary.ReadOutcome outcome =
-            summary.summaries[groupIndex].read(aggregates[column].window(), readMicros, result);
-        if (outcome != Summary.ReadOutcome.COMPLETE) {
-          return outcome == Summary.ReadOutcome.BUSY ? Outcome.BUSY : Outcome.DISCARDED;
-        }
+  /** Computes {@code result} for the column at {@code index} of {@code sortedColumns}. */
+  private Outcome finishWithSummary(ViewSummary summary, int index) {
+    int column = sortedColumns[index];
+    int groupIndex = groupIndexes[column];
+    if (index == 0
+        || groupIndexes[sortedColumns[index - 1]] != groupIndex
+        || startMicros[sortedColumns[index - 1]] != startMicros[column]) {
+      Summary.ReadOutcome outcome =
+          summary.summaries[groupIndex].read(aggregates[column].window(), readMicros, result);
+      if (outcome != Summary.ReadOutcome.COMPLETE) {
+        return outcome == Summary.ReadOutcome.BUSY ? Outcome.BUSY : Outcome.DISCARDED;
       }
-      CompositeKernel kernel = view.groups[groupIndex].kernel;
-      if (kernel != null) {
-        kernel.finishLane(laneIndexes[column], readMicros, result);
-      }
-      results.writeResult(column, aggregates[column], result);
-      previous = column;
     }
-    length = row.finish();
+    CompositeKernel kernel = view.groups[groupIndex].kernel;
+    State scanned = statesByColumn[column].state;
+    if (kernel != null) {
+      kernel.finishLane(laneIndexes[column], (WordState) scanned, readMicros, result);
+    } else if (scanned.eventCount > 0) {
+      return Outcome.BUSY;
+    }
     return Outcome.COMPLETE;
   }
 
+  /**
+   * Returns whether {@code cached} has the row for {@code version} of the key's events, which is
+   * then the row of a COMPLETE read.
+   */
+  public boolean tryReadCache(CachedRow cached, long version) {
+    byte[] found = cached.findRow(version, validFromMicros, selectedFeatures, completeCount);
+    if (found == null) {
+      return false;
+    }
+    length = found.length;
+    if (copiedRow.length < length) {
+      copiedRow = new byte[2 * length];
+    }
+    System.arraycopy(found, 0, copiedRow, 0, length);
+    LittleEndian.putLong(copiedRow, RowHeader.EVENT_TIME_OFFSET, watermarkMicros);
+    isRowCopied = true;
+    return true;
+  }
+
+  /** Returns {@code cached} with the row that was last computed, if that can be read again. */
+  public @Nullable CachedRow cacheRow(@Nullable CachedRow cached, long version) {
+    return isCacheable
+        ? new CachedRow(
+            Arrays.copyOf(row.getBuffer(), length),
+            version,
+            validFromMicros,
+            selectedFeatures,
+            completeCount,
+            cached)
+        : cached;
+  }
+
   private void beginRow() {
+    isRowCopied = false;
     row.begin(watermarkMicros, 0);
     for (int index = completeCount; index < features.length; index++) {
       row.setMissing(sortedColumns[index], FeatureStatus.INCOMPLETE);
@@ -273,7 +330,7 @@ public final class ViewReader {
 
   /** Returns the array that holds the row of the last COMPLETE read at offset 0. */
   public byte[] getRow() {
-    return row.getBuffer();
+    return isRowCopied ? copiedRow : row.getBuffer();
   }
 
   public int getRowLength() {

@@ -10,14 +10,16 @@ import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import dev.genlock.store.events.AggregateReads;
+import dev.genlock.store.events.EventBatch;
 import dev.genlock.store.events.EventTable;
 import dev.genlock.store.events.LargeKeyIndex;
 import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.store.events.SummaryMaintainer;
-import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableMemory;
@@ -41,6 +43,7 @@ public final class EventTableBenchmark implements AutoCloseable {
   private static final int ROUND_COUNT = 41;
   private static final int CALLS_PER_ROUND = 1 << 14;
   private static final int LOOKUPS_PER_BATCH = 16;
+  private static final int EVENTS_PER_ENTRY = 256;
   private static final Watermark WATERMARK = new Watermark(1, Long.MIN_VALUE, NOW_MICROS);
 
   private final ViewDefinition view = createView();
@@ -55,7 +58,8 @@ public final class EventTableBenchmark implements AutoCloseable {
   private final SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
   private final AggregateReads reads = new AggregateReads();
   private final LookupBatch lookups = new LookupBatch();
-  private final KeyPrefetcher rowPrefetcher = memory.createPrefetcher();
+  private final EventBatch batch = new EventBatch(memory.createPrefetcher());
+  private final RowBlockWriter entry = new RowBlockWriter();
   private final LargeKeyPrefetcher prefetcher = new LargeKeyPrefetcher();
   private final byte[] keys = new byte[LOOKUPS_PER_BATCH * Long.BYTES];
   private final RowWriter row = new RowWriter(RowLayout.of(view.source()));
@@ -125,6 +129,7 @@ public final class EventTableBenchmark implements AutoCloseable {
           index % keyCount * 15_485_863 % keyCount,
           NOW_MICROS - SPAN_MICROS + index * (SPAN_MICROS / totalCount));
     }
+    applyEntry();
     System.out.printf("  load: %d ns per event%n", (getCpuNanos() - startNanos) / totalCount);
     long loadedBytes = memory.getUsedBytes();
     for (long usedBytes = 0;
@@ -170,24 +175,23 @@ public final class EventTableBenchmark implements AutoCloseable {
     row.setLong(4, random.nextInt(1000));
     int length = row.finish();
     byte[] eventKey = EventKey.encode(KeyCodec.encodeInt64(key), timeMicros, id);
-    table.put(0, eventKey, 0, eventKey.length, row.getBuffer(), 0, length);
+    entry.append(1, eventKey, 0, eventKey.length, row.getBuffer(), 0, length);
+    if (entry.getRowCount() == EVENTS_PER_ENTRY) {
+      applyEntry();
+    }
   }
 
-  /** Prefetches as a replica does when it applies an entry. */
+  private void applyEntry() {
+    for (RowBlockReader rows = entry.createReader(); rows.next(); ) {
+      batch.addRow(table, rows);
+    }
+    batch.applyChanges();
+    entry.clear();
+  }
+
   private void writeBatch(long loadedCount) {
     for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
-      long key = random.nextInt(keyCount);
-      LittleEndian.putLong(keys, index * Long.BYTES, key);
-      rowPrefetcher.addKey(table, KeyHash.computeInt64(key));
-    }
-    rowPrefetcher.flush();
-    for (int offset = 0; offset < keys.length; offset += Long.BYTES) {
-      prefetcher.addEvent(
-          table, KeyHash.compute(keys, offset, Long.BYTES), keys, offset, Long.BYTES);
-    }
-    prefetcher.flushWrites(rowPrefetcher);
-    for (int offset = 0; offset < keys.length; offset += Long.BYTES) {
-      putEvent(LittleEndian.getLong(keys, offset), NOW_MICROS + eventCount - loadedCount);
+      putEvent(random.nextInt(keyCount), NOW_MICROS + eventCount - loadedCount);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.store.events;
 
+import dev.genlock.aggregate.CachedRow;
 import dev.genlock.aggregate.ViewAggregator;
 import dev.genlock.aggregate.ViewReader;
 import dev.genlock.aggregate.ViewReader.Outcome;
@@ -47,8 +48,8 @@ public final class AggregateReads {
     }
     record.open(Math.max(0, recordLength));
     Outcome outcome;
-    if (LargeKeyIndex.isReference(record)) {
-      LargeKey key = largeKeys.findKey(record);
+    if (record.isHead()) {
+      LargeKey key = largeKeys.findKey(record.chunk);
       outcome = key == null ? Outcome.BUSY : readLargeKey(key, selection.transform(), reader);
     } else {
       outcome = scanKey(null, reader);
@@ -74,29 +75,49 @@ public final class AggregateReads {
     return reader;
   }
 
-  /** A write overlaps only a read that began before the key was pending, so retries are rare. */
+  /** Reads {@code key}, whose record is open in the cursor. */
   private Outcome readLargeKey(LargeKey key, ViewTransform view, ViewReader reader) {
+    KeySummary summary = key.findSummary(view);
+    CachedRow cached = summary == null ? null : summary.cachedRow;
+    if (summary != null && !summary.wasRead) {
+      summary.wasRead = true;
+    }
+    if (cached != null
+        && reader.tryReadCache(cached, KeyReference.getVersion(cursor.reader.chunk))) {
+      return Outcome.COMPLETE;
+    }
+    // A write overlaps only a read that began before the key was pending, so retries are rare.
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       long stamp = key.tryOptimisticRead();
       for (int spinCount = 0; stamp == 0 && spinCount < MAX_SPIN_COUNT; spinCount++) {
         Thread.onSpinWait();
         stamp = key.tryOptimisticRead();
       }
-      Outcome outcome = stamp == 0 ? Outcome.BUSY : readUnvalidated(key, view, reader);
+      if (attempt > 0 && !key.tryLoadRecord(cursor.reader)) {
+        break;
+      } else if (stamp == 0
+          || key.sealedVersion != KeyReference.getSealedVersion(cursor.reader.chunk)) {
+        continue;
+      }
+      long version = KeyReference.getVersion(cursor.reader.chunk);
+      summary = key.findSummary(view);
+      Outcome outcome = readUnvalidated(key, summary, view, reader);
       if (key.validate(stamp)) {
+        if (summary != null && outcome == Outcome.COMPLETE) {
+          summary.cachedRow = reader.cacheRow(cached, version);
+        }
         return outcome;
       }
     }
     return Outcome.BUSY;
   }
 
-  private Outcome readUnvalidated(LargeKey key, ViewTransform view, ViewReader reader) {
-    KeySummary summary = key.findSummary(view);
+  private Outcome readUnvalidated(
+      LargeKey key, @Nullable KeySummary summary, ViewTransform view, ViewReader reader) {
     if (summary != null && summary.isBuilt) {
-      if (!summary.wasRead) {
-        summary.wasRead = true;
-      }
-      Outcome outcome = reader.readSummary(summary.summary);
+      cursor.selectRecord(null);
+      cursor.seekToEnd();
+      Outcome outcome = reader.readSummary(summary.summary, cursor);
       if (outcome == Outcome.COMPLETE) {
         return outcome;
       } else if (outcome == Outcome.DISCARDED) {
@@ -110,7 +131,7 @@ public final class AggregateReads {
   }
 
   private Outcome scanKey(@Nullable LargeKey key, ViewReader reader) {
-    cursor.selectKey(key);
+    cursor.selectRecord(key);
     cursor.seekToEnd();
     Outcome outcome = reader.scanEvents(cursor, MAX_SCANNED_EVENT_COUNT);
     return cursor.hasLostChunk ? Outcome.BUSY : outcome;

@@ -38,6 +38,9 @@ final class ChunkReader {
   /** The offset of the event after {@link #event}. */
   int position;
 
+  /** The offset of the chunk, which follows the {@link KeyReference} of a head. */
+  private int start;
+
   private int remainingCount;
 
   /** Returns the array into which the caller copies a record of {@code recordLength} bytes. */
@@ -63,15 +66,31 @@ final class ChunkReader {
     if (recordLength == 0) {
       chunk[0] = 0;
     }
-    length = Math.max(HEADER_SIZE, recordLength);
-    position = HEADER_SIZE;
-    remainingCount = getEventCount();
+    start = KeyReference.isPresent(chunk, recordLength) ? KeyReference.SIZE : 0;
+    moveToStart(Math.max(HEADER_SIZE, recordLength), getEventCount());
+  }
+
+  /** Opens a copy of the events in {@code writer}, of which there may be any number. */
+  void openCopy(ChunkWriter writer) {
+    System.arraycopy(writer.chunk, 0, reserve(writer.length), 0, writer.length);
+    start = 0;
+    moveToStart(writer.length, writer.eventCount);
+  }
+
+  private void moveToStart(int recordLength, int eventCount) {
+    length = recordLength;
+    position = start + HEADER_SIZE;
+    remainingCount = eventCount;
     event.resize(0);
   }
 
-  /** Returns 0 if the record is empty or refers to a {@link LargeKey}. */
+  /** Returns whether the record is that of a {@link LargeKey}. */
+  boolean isHead() {
+    return start > 0;
+  }
+
   int getEventCount() {
-    return chunk[0];
+    return chunk[start];
   }
 
   /** Decodes the next older event, or returns false after the oldest. */

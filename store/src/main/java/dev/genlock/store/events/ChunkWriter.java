@@ -2,39 +2,66 @@ package dev.genlock.store.events;
 
 import dev.genlock.core.row.LittleEndian;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the chunks that {@link ChunkReader} describes, into a reused buffer. */
 final class ChunkWriter {
+  /** A larger chunk is split, unless it has only one event. */
+  static final int MAX_CHUNK_BYTES = 8 << 10;
+
   private static final long LOW_BITS = 0x7F7F_7F7F_7F7F_7F7FL;
 
-  /** The event that the last {@link #writeChange} replaced or removed, if it returned true. */
-  final StoredEvent replacedEvent = new StoredEvent();
+  /** Receives each change of an event. Null stands for no row. */
+  interface ChangeListener {
+    void handleChange(
+        EventChange change, @Nullable StoredEvent oldEvent, @Nullable StoredEvent newEvent);
+  }
 
   byte[] chunk = new byte[512];
   int length;
 
-  /** After a {@link #writeChange}, the number of events that are newer than its own; else -1. */
-  int changeIndex;
+  /** May exceed the limit of a chunk, which the caller must then split. */
+  int eventCount;
+
+  /** After {@link #writeChanges}, a time after which it has no event. */
+  long newestMicros;
+
+  /** After {@link #writeChanges}, whether each change precedes all unchanged events. */
+  boolean areChangesNewest;
+
+  /** After {@link #writeChanges}, whether each change follows all unchanged events. */
+  boolean areChangesOldest;
 
   private final StoredEvent previous = new StoredEvent();
+  private final StoredEvent writtenEvent = new StoredEvent();
 
   void begin() {
-    chunk[0] = 0;
+    eventCount = 0;
     length = ChunkReader.HEADER_SIZE;
     previous.resize(0);
-    changeIndex = -1;
   }
 
-  int getEventCount() {
-    return chunk[0];
+  boolean fitsChunk() {
+    return eventCount <= ChunkReader.MAX_EVENT_COUNT && length <= MAX_CHUNK_BYTES;
+  }
+
+  /** Returns the array whose first {@link #length} bytes are the chunk. */
+  byte[] finishChunk() {
+    chunk[0] = (byte) eventCount;
+    return chunk;
+  }
+
+  /** Returns the identity of the event that {@link #appendEvent} got last. */
+  EventIdentity copyLastIdentity() {
+    return previous.copyIdentity();
   }
 
   /** Appends an event that is older than all earlier ones. */
   void appendEvent(StoredEvent event) {
     int wordCount = event.wordCount;
     reserve(1 + Integer.BYTES + wordCount + (wordCount + 1) * Long.BYTES);
-    chunk[0]++;
+    eventCount++;
     chunk[length++] = (byte) (wordCount > 0xFF ? 0 : wordCount);
     if (wordCount > 0xFF) {
       LittleEndian.putInt(chunk, length, wordCount);
@@ -54,35 +81,59 @@ final class ChunkWriter {
   }
 
   /**
-   * Returns whether the newly opened {@code source} has an event with {@code identity}, and writes
-   * a copy in which {@code event}, or nothing if it is null, has that identity. It encodes only
-   * that event and the next.
+   * Writes a copy of the newly opened {@code source} with the changes from {@code start} to before
+   * {@code end}, which descend by identity. It encodes only them and the events that follow one.
+   *
+   * @return the number of added events, less that of removed ones
    */
-  boolean writeChange(ChunkReader source, EventIdentity identity, @Nullable StoredEvent event) {
+  int writeChanges(
+      ChunkReader source, List<EventChange> changes, int start, int end, ChangeListener listener) {
     begin();
-    changeIndex = 0;
-    int prefixEnd = source.position;
-    boolean hasNext = source.readEvent();
-    for (; hasNext && source.event.compareTo(identity) > 0; hasNext = source.readEvent()) {
-      previous.copyFrom(source.event);
-      prefixEnd = source.position;
-      changeIndex++;
+    int unreadCount = source.getEventCount();
+    int eventOffset = source.position;
+    boolean hasEvent = source.readEvent();
+    newestMicros =
+        Math.max(
+            changes.get(start).identity.timeMicros,
+            hasEvent ? source.event.getTimeMicros() : Long.MIN_VALUE);
+    boolean followsChange = false;
+    int copiedCount = 0;
+    areChangesOldest = true;
+    for (int index = start; index < end; index++) {
+      EventChange change = changes.get(index);
+      for (; hasEvent && source.event.compareTo(change.identity) > 0; copiedCount++) {
+        if (followsChange) {
+          appendEvent(source.event);
+        } else {
+          appendBytes(source.chunk, eventOffset, source.position);
+          previous.copyFrom(source.event);
+          eventCount++;
+        }
+        areChangesOldest &= index == start;
+        followsChange = false;
+        eventOffset = source.position;
+        hasEvent = source.readEvent();
+      }
+      boolean isReplaced = hasEvent && source.event.compareTo(change.identity) == 0;
+      StoredEvent newEvent = change.isRemoval() ? null : change.copyEvent(writtenEvent);
+      listener.handleChange(change, isReplaced ? source.event : null, newEvent);
+      if (isReplaced) {
+        unreadCount--;
+        hasEvent = source.readEvent();
+      }
+      if (newEvent != null) {
+        appendEvent(newEvent);
+      }
+      followsChange = true;
     }
-    appendBytes(source.chunk, ChunkReader.HEADER_SIZE, prefixEnd);
-    boolean isReplaced = hasNext && source.event.compareTo(identity) == 0;
-    if (isReplaced) {
-      replacedEvent.copyFrom(source.event);
-      hasNext = source.readEvent();
-    }
-    if (event != null) {
-      appendEvent(event);
-    }
-    if (hasNext) {
+    areChangesNewest = copiedCount == 0;
+    areChangesOldest &= !hasEvent;
+    if (hasEvent) {
       appendEvent(source.event);
       appendBytes(source.chunk, source.position, source.length);
+      eventCount += unreadCount - copiedCount - 1;
     }
-    chunk[0] = (byte) (source.getEventCount() + (event == null ? 0 : 1) - (isReplaced ? 1 : 0));
-    return isReplaced;
+    return eventCount - source.getEventCount();
   }
 
   private void appendBytes(byte[] source, int start, int end) {

@@ -9,28 +9,39 @@ final class EventIdentity implements Comparable<EventIdentity> {
   static final EventIdentity MAX = new EventIdentity(Long.MAX_VALUE, new byte[0]);
 
   final long timeMicros;
-  private final byte[] id;
+  final byte[] id;
+  final int idOffset;
+  final int idLength;
 
   EventIdentity(long timeMicros, byte[] id) {
-    this.timeMicros = timeMicros;
-    this.id = id;
+    this(timeMicros, id, 0, id.length);
   }
 
-  static EventIdentity read(byte[] key, int offset, int length) {
-    int idOffset = EventKey.getIdOffset(key, offset, length);
+  EventIdentity(long timeMicros, byte[] id, int idOffset, int idLength) {
+    this.timeMicros = timeMicros;
+    this.id = id;
+    this.idOffset = idOffset;
+    this.idLength = idLength;
+  }
+
+  /** Returns the identity in an {@link EventKey}, which is valid until {@code key} changes. */
+  static EventIdentity borrow(byte[] key, int offset, int length) {
     return new EventIdentity(
         EventKey.getTimeMicros(key, offset, length),
-        Arrays.copyOfRange(key, idOffset, idOffset + EventKey.getIdLength(key, offset, length)));
+        key,
+        EventKey.getIdOffset(key, offset, length),
+        EventKey.getIdLength(key, offset, length));
   }
 
   int compareTo(long otherMicros, byte[] otherId, int offset, int length) {
     return timeMicros != otherMicros
         ? Long.compare(timeMicros, otherMicros)
-        : Arrays.compareUnsigned(id, 0, id.length, otherId, offset, offset + length);
+        : Arrays.compareUnsigned(
+            id, idOffset, idOffset + idLength, otherId, offset, offset + length);
   }
 
   @Override
   public int compareTo(EventIdentity other) {
-    return compareTo(other.timeMicros, other.id, 0, other.id.length);
+    return compareTo(other.timeMicros, other.id, other.idOffset, other.idLength);
   }
 }

@@ -7,24 +7,26 @@ import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A table whose keys are {@link EventKey}s, and whose rows have the event times of their keys. It
  * ignores the hashes that it is given.
  *
  * <p>It publishes a table with one record for each entity key, so a read finds a key's events as it
- * finds a row. The record is the key's only {@linkplain ChunkReader chunk}, or refers to a {@link
- * LargeKey}, whose chunks are in a second table.
+ * finds a row. The record is the key's only {@linkplain ChunkReader chunk}, or a {@link
+ * KeyReference} with the head of a {@link LargeKey}, whose <i>sealed</i> chunks are in a second
+ * table.
  */
 public final class EventTable implements SourceTable {
-  /** A larger chunk is split, unless it has only one event. */
-  private static final int MAX_CHUNK_BYTES = 8 << 10;
+  /** A longer head is sealed less often, but each write copies it and each read may scan it. */
+  private static final int MAX_HEAD_EVENT_COUNT = 16;
 
-  /** Well below the limit of a chunk, so that a key does not change its form with each write. */
-  private static final int MAX_SHRUNKEN_EVENT_COUNT = ChunkReader.MAX_EVENT_COUNT / 2;
+  private static final int MAX_HEAD_BYTES = 2 << 10;
 
   /**
    * Each event moves its chunk to a larger record. If all keys grow alike, as in a load, no chunk
@@ -32,7 +34,9 @@ public final class EventTable implements SourceTable {
    */
   private static final int REPLACED_BYTES_PER_RECLAIM = 64 << 10;
 
-  final TableSummaries summaries = new TableSummaries();
+  private static final ChunkWriter.ChangeListener IGNORE_CHANGES = (_, _, _) -> {};
+
+  final TableSummaries summaries = new TableSummaries(this::sealHead);
   private final SourceTable entityKeys;
   private final SourceTable chunks;
   private final TableFactory memory;
@@ -40,9 +44,9 @@ public final class EventTable implements SourceTable {
   private final EventScans scans;
   private final ChunkReader reader = new ChunkReader();
   private final ChunkWriter writer = new ChunkWriter();
-  private final StoredEvent writtenEvent = new StoredEvent();
+  private final LargeKeyWriter largeKeyWriter = new LargeKeyWriter(writer);
+  private byte[] headRecord = new byte[KeyReference.SIZE + ChunkReader.HEADER_SIZE];
   private long rowCount;
-  private long lastChunkId;
   private int bytesSinceReclaim;
 
   /** Takes over the empty {@code entityKeys}, a table of {@code memory} that may be published. */
@@ -64,8 +68,7 @@ public final class EventTable implements SourceTable {
       byte[] row,
       int rowOffset,
       int rowLength) {
-    writtenEvent.setEvent(key, keyOffset, keyLength, row, rowOffset, rowLength);
-    changeEvent(key, keyOffset, keyLength, writtenEvent);
+    changeKey(List.of(new EventChange(key, keyOffset, keyLength, row, rowOffset, rowLength)));
   }
 
   @Override
@@ -82,7 +85,9 @@ public final class EventTable implements SourceTable {
 
   @Override
   public boolean remove(long hash, byte[] key, int keyOffset, int keyLength) {
-    return changeEvent(key, keyOffset, keyLength, null);
+    long oldRowCount = rowCount;
+    put(hash, key, keyOffset, keyLength, key, 0, 0);
+    return rowCount < oldRowCount;
   }
 
   @Override
@@ -104,10 +109,10 @@ public final class EventTable implements SourceTable {
     if (!EventKey.isEventKey(key, keyOffset, keyLength)) {
       return false;
     }
-    EventIdentity identity = EventIdentity.read(key, keyOffset, keyLength);
-    LargeKey largeKey =
-        loadRecord(key, keyOffset, EventKey.getEntityKeyLength(key, keyOffset, keyLength), reader);
-    if (largeKey != null) {
+    EventIdentity identity = EventIdentity.borrow(key, keyOffset, keyLength);
+    loadRecord(key, keyOffset, EventKey.getEntityKeyLength(key, keyOffset, keyLength), reader);
+    if (reader.isHead() && identity.timeMicros <= KeyReference.getSealedMicros(reader.chunk)) {
+      LargeKey largeKey = getLargeKey(reader);
       largeKey.tryLoadChunk(largeKey.getChunk(identity).id(), reader);
     }
     return reader.trySeek(identity);
@@ -159,140 +164,128 @@ public final class EventTable implements SourceTable {
     rowCount = 0;
   }
 
-  /** Opens the record of an entity key in {@code record}, and returns the key if it is large. */
-  @Nullable LargeKey loadRecord(byte[] key, int keyOffset, int keyLength, ChunkReader record) {
+  /** Opens the record of an entity key in {@code record}. */
+  void loadRecord(byte[] key, int keyOffset, int keyLength, ChunkReader record) {
     long hash = KeyHash.compute(key, keyOffset, keyLength);
     record.tryLoad(entityKeys, hash, key, keyOffset, keyLength);
-    return LargeKeyIndex.isReference(record)
-        ? Objects.requireNonNull(largeKeys.findKey(record))
-        : null;
   }
 
-  /** Returns whether the key had a row, which {@code event} replaces, or null removes. */
-  private boolean changeEvent(
-      byte[] key, int keyOffset, int keyLength, @Nullable StoredEvent event) {
-    int entityLength = EventKey.getEntityKeyLength(key, keyOffset, keyLength);
-    EventIdentity identity = EventIdentity.read(key, keyOffset, keyLength);
-    LargeKey largeKey = loadRecord(key, keyOffset, entityLength, reader);
-    boolean isReplaced;
-    if (largeKey == null) {
-      isReplaced = writer.writeChange(reader, identity, event);
-      saveSmallKey(key, keyOffset, entityLength);
-    } else {
-      long stamp = largeKey.writeLock();
-      try {
-        isReplaced = changeLargeKey(largeKey, identity, event);
-        shrinkKey(largeKey, key, keyOffset, entityLength);
-      } finally {
-        largeKey.unlockWrite(stamp);
-      }
-    }
+  LargeKey getLargeKey(ChunkReader head) {
+    return Objects.requireNonNull(largeKeys.findKey(head.chunk));
+  }
+
+  /** Applies {@code changes}, which have one entity key and descend strictly by identity. */
+  void changeKey(List<EventChange> changes) {
+    EventChange first = changes.getFirst();
+    byte[] key = first.key;
+    loadRecord(key, first.keyOffset, first.entityKeyLength, reader);
     bytesSinceReclaim += reader.length;
+    if (!reader.isHead()) {
+      rowCount += writer.writeChanges(reader, changes, 0, changes.size(), IGNORE_CHANGES);
+      saveSmallKey(key, first.keyOffset, first.entityKeyLength);
+    } else if (!fitsHead(reader.chunk, reader.length, changes)) {
+      sealChanges(getLargeKey(reader), changes);
+    } else {
+      rowCount += writer.writeChanges(reader, changes, 0, changes.size(), IGNORE_CHANGES);
+      System.arraycopy(reader.chunk, 0, headRecord, 0, KeyReference.SIZE);
+      KeyReference.incrementVersion(headRecord);
+      saveHead(key, first.keyOffset, first.entityKeyLength);
+    }
     if (bytesSinceReclaim >= REPLACED_BYTES_PER_RECLAIM) {
       bytesSinceReclaim = 0;
       memory.reclaim();
     }
-    rowCount += (event == null ? 0 : 1) - (isReplaced ? 1 : 0);
-    return isReplaced;
   }
 
-  /** Makes the chunk in {@code writer} the content of the entity key. */
+  /** Returns whether {@code changes} can stay in the head whose record has {@code length} bytes. */
+  boolean fitsHead(byte[] head, int length, List<EventChange> changes) {
+    if (!summaries.allowsHeads()
+        || head[KeyReference.SIZE] + changes.size() > MAX_HEAD_EVENT_COUNT
+        || changes.getLast().identity.timeMicros <= KeyReference.getSealedMicros(head)) {
+      return false;
+    }
+    int maxLength = length;
+    for (int index = 0; index < changes.size(); index++) {
+      maxLength += changes.get(index).rowLength;
+    }
+    return maxLength <= MAX_HEAD_BYTES;
+  }
+
+  /** Saves the reference in {@code headRecord} with the events in {@code writer}. */
+  private void saveHead(byte[] key, int keyOffset, int keyLength) {
+    int length = KeyReference.SIZE + writer.length;
+    if (length > headRecord.length) {
+      headRecord = Arrays.copyOf(headRecord, 2 * length);
+    }
+    System.arraycopy(writer.finishChunk(), 0, headRecord, KeyReference.SIZE, writer.length);
+    long hash = KeyHash.compute(key, keyOffset, keyLength);
+    entityKeys.put(hash, key, keyOffset, keyLength, headRecord, 0, length);
+  }
+
+  private void saveEmptyHead(LargeKey key) {
+    KeyReference.write(headRecord, key);
+    writer.begin();
+    saveHead(key.entityKey, 0, key.entityKey.length);
+  }
+
+  /** Makes the events in {@code writer} the content of the entity key. */
   private void saveSmallKey(byte[] key, int keyOffset, int keyLength) {
     long hash = KeyHash.compute(key, keyOffset, keyLength);
-    if (writer.getEventCount() == 0) {
+    if (writer.eventCount == 0) {
       entityKeys.remove(hash, key, keyOffset, keyLength);
-    } else if (isChunkSmall()) {
-      entityKeys.put(hash, key, keyOffset, keyLength, writer.chunk, 0, writer.length);
+    } else if (writer.fitsChunk()) {
+      entityKeys.put(hash, key, keyOffset, keyLength, writer.finishChunk(), 0, writer.length);
     } else {
-      LargeKey largeKey = new LargeKey(chunks, summaries);
-      largeKey.eventCount = writer.getEventCount();
-      largeKey.addChunk(EventIdentity.MIN, ++lastChunkId);
-      saveChunk(largeKey, EventIdentity.MIN, lastChunkId);
+      byte[] entityKey = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
+      LargeKey largeKey = new LargeKey(entityKey, entityKeys, chunks, summaries);
+      largeKey.sealedMicros = writer.newestMicros;
+      largeKeyWriter.createChunks(largeKey);
       summaries.addKey(largeKey);
-      byte[] reference = largeKeys.addKey(largeKey);
-      entityKeys.put(hash, key, keyOffset, keyLength, reference, 0, reference.length);
+      largeKeys.addKey(largeKey);
+      saveEmptyHead(largeKey);
+      summaries.handleGrowth(largeKey, 0);
     }
   }
 
-  private boolean isChunkSmall() {
-    return writer.getEventCount() <= ChunkReader.MAX_EVENT_COUNT
-        && writer.length <= MAX_CHUNK_BYTES;
-  }
-
-  private boolean changeLargeKey(
-      LargeKey key, EventIdentity identity, @Nullable StoredEvent event) {
-    LargeKey.Chunk chunk = key.getChunk(identity);
-    key.tryLoadChunk(chunk.id(), reader);
-    boolean isReplaced = writer.writeChange(reader, identity, event);
-    saveChunk(key, chunk.floor(), chunk.id());
-    key.eventCount += (event == null ? 0 : 1) - (isReplaced ? 1 : 0);
-    summaries.handleChange(
-        key,
-        identity,
-        isReplaced && !writer.replacedEvent.isRetraction() ? writer.replacedEvent : null,
-        event == null || event.isRetraction() ? null : event);
-    if (event != null && !isReplaced) {
-      summaries.handleGrowth(key);
-    }
-    return isReplaced;
-  }
-
-  /** Saves the chunk in {@code writer}, which it splits if it is too large. */
-  private void saveChunk(LargeKey key, EventIdentity floor, long chunkId) {
-    int eventCount = writer.getEventCount();
-    if (eventCount == 0) {
-      key.removeChunk(floor);
-      return;
-    } else if (eventCount == 1 || isChunkSmall()) {
-      key.saveChunk(chunkId, writer);
-      return;
-    }
-    // Events that arrive in either order of time leave full chunks behind.
-    int newerCount = eventCount / 2;
-    if (writer.changeIndex == 0 && key.chunkIds.higherKey(floor) == null) {
-      newerCount = 1;
-    } else if (writer.changeIndex == eventCount - 1 && key.chunkIds.lowerKey(floor) == null) {
-      newerCount = eventCount - 1;
-    }
-    ChunkReader whole = new ChunkReader();
-    System.arraycopy(writer.chunk, 0, whole.reserve(writer.length), 0, writer.length);
-    whole.open(writer.length);
-    copyEvents(whole, newerCount);
-    EventIdentity newerFloor = whole.event.copyIdentity();
-    key.addChunk(newerFloor, ++lastChunkId);
-    saveChunk(key, newerFloor, lastChunkId);
-    copyEvents(whole, eventCount - newerCount);
-    saveChunk(key, floor, chunkId);
-  }
-
-  /** Makes the next events of {@code source} the chunk in {@code writer}. */
-  private void copyEvents(ChunkReader source, int eventCount) {
-    writer.begin();
-    while (writer.getEventCount() < eventCount && source.readEvent()) {
-      writer.appendEvent(source.event);
+  /** Moves the events of the head of {@code key} to its sealed chunks and its summaries. */
+  private void sealHead(LargeKey key) {
+    key.tryLoadRecord(reader);
+    if (reader.getEventCount() > 0) {
+      sealChanges(key, List.of());
     }
   }
 
-  /** Moves the events of {@code largeKey} back into one record, if few are left. */
-  private void shrinkKey(LargeKey largeKey, byte[] key, int keyOffset, int keyLength) {
-    if (largeKey.eventCount > MAX_SHRUNKEN_EVENT_COUNT) {
-      return;
-    }
-    writer.begin();
-    for (long chunkId : largeKey.chunkIds.descendingMap().values()) {
-      largeKey.tryLoadChunk(chunkId, reader);
+  /** Applies the head in {@code reader}, and then {@code changes}, to the sealed chunks. */
+  private void sealChanges(LargeKey key, List<EventChange> changes) {
+    List<EventChange> merged = changes;
+    if (reader.getEventCount() > 0) {
+      merged = new ArrayList<>(reader.getEventCount() + changes.size());
       while (reader.readEvent()) {
-        writer.appendEvent(reader.event);
-        if (writer.length > MAX_CHUNK_BYTES / 2) {
-          return;
-        }
+        merged.add(EventChange.copyOf(key.entityKey, reader.event));
       }
+      merged.addAll(changes);
+      EventChange.sortChanges(merged);
     }
-    saveSmallKey(key, keyOffset, keyLength);
-    while (!largeKey.chunkIds.isEmpty()) {
-      largeKey.removeChunk(largeKey.chunkIds.lastKey());
+    long oldEventCount = key.eventCount;
+    long stamp = key.writeLock();
+    try {
+      key.sealedVersion = KeyReference.getVersion(reader.chunk) + 1;
+      key.sealedMicros = Math.max(key.sealedMicros, merged.getFirst().identity.timeMicros);
+      largeKeyWriter.changeChunks(key, merged, summaries.beginChanges(key));
+      summaries.finishChanges(key);
+      rowCount += key.eventCount - oldEventCount - reader.getEventCount();
+      if (!changes.isEmpty() && largeKeyWriter.tryMergeChunks(key)) {
+        saveSmallKey(key.entityKey, 0, key.entityKey.length);
+        key.removeChunks();
+        forgetKey(key);
+      } else {
+        saveEmptyHead(key);
+      }
+    } finally {
+      key.unlockWrite(stamp);
     }
-    forgetKey(largeKey);
+    bytesSinceReclaim += largeKeyWriter.getLoadedLength();
+    summaries.handleGrowth(key, oldEventCount);
   }
 
   private void forgetKey(LargeKey key) {

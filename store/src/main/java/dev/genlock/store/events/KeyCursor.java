@@ -13,28 +13,35 @@ final class KeyCursor implements EventRows {
 
   private @Nullable LargeKey key;
 
-  /** The least identity of the open chunk of {@code key}. */
-  private EventIdentity floor = EventIdentity.MIN;
+  private boolean includesRecord;
+
+  /** The least identity of the open chunk of {@code key}, or null while its head is open. */
+  private @Nullable EventIdentity floor;
 
   /** Events that do not precede this are skipped. */
   private @Nullable EventIdentity end;
 
   /**
-   * Selects {@code largeKey}, or the chunk in {@link #reader} if that is null. A seek must follow.
+   * Selects the record in {@link #reader}, and then the sealed chunks of {@code largeKey} unless it
+   * is null. One seek must follow.
    */
-  void selectKey(@Nullable LargeKey largeKey) {
+  void selectRecord(@Nullable LargeKey largeKey) {
     key = largeKey;
+    includesRecord = true;
     hasLostChunk = false;
+  }
+
+  /** Selects the events of {@code largeKey} that are not in its head. A seek must follow. */
+  void selectSealedChunks(LargeKey largeKey) {
+    selectRecord(largeKey);
+    includesRecord = false;
   }
 
   @Override
   public void seekToEnd() {
     end = null;
-    if (key == null) {
-      reader.open(reader.length);
-    } else {
-      loadChunk(key, key.chunkIds.lastEntry());
-    }
+    floor = null;
+    reader.open(includesRecord ? reader.length : 0);
   }
 
   @Override
@@ -43,12 +50,8 @@ final class KeyCursor implements EventRows {
   }
 
   void seekBefore(EventIdentity identity) {
+    seekToEnd();
     end = identity;
-    if (key == null) {
-      reader.open(reader.length);
-    } else {
-      loadChunk(key, key.chunkIds.floorEntry(identity));
-    }
   }
 
   @Override
@@ -71,8 +74,10 @@ final class KeyCursor implements EventRows {
           end = null;
           return true;
         }
-      } else if (key == null || floor.compareTo(EventIdentity.MIN) == 0) {
+      } else if (key == null || (floor != null && floor.compareTo(EventIdentity.MIN) == 0)) {
         return false;
+      } else if (floor == null) {
+        loadChunk(key, end == null ? key.chunkIds.lastEntry() : key.chunkIds.floorEntry(end));
       } else {
         loadChunk(key, key.chunkIds.lowerEntry(floor));
       }

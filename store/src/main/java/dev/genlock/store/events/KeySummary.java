@@ -1,11 +1,14 @@
 package dev.genlock.store.events;
 
+import dev.genlock.aggregate.CachedRow;
 import dev.genlock.aggregate.SummaryWriter;
 import dev.genlock.aggregate.ViewSummary;
 import dev.genlock.transform.ViewTransform;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The summary of one view for one large key, which is built from its newest event to its oldest.
+ * The summary of one view for the sealed chunks of a large key, built from their newest event to
+ * their oldest.
  */
 final class KeySummary {
   final LargeKey key;
@@ -23,6 +26,9 @@ final class KeySummary {
 
   /** Set by a read whose window needs discarded tiles, after the cluster time has stepped back. */
   volatile boolean isOutdated;
+
+  /** Set by reads. It includes the head, and has the version of a {@link KeyReference}. */
+  @Nullable CachedRow cachedRow;
 
   long byteCount;
 

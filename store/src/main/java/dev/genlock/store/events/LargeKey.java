@@ -12,15 +12,17 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entity key whose events do not fit one chunk, and its summaries.
+ * An entity key whose events do not fit one chunk, with its sealed chunks and their summaries. Its
+ * newest events are in its record; see {@link KeyReference}.
  *
- * <p>The shard loop holds its write lock while it changes one event. A read loop never blocks it:
- * it reads optimistically, and discards what it has read if it overlapped.
+ * <p>The shard loop holds its write lock while it changes the sealed chunks. A read loop never
+ * blocks it: it reads optimistically, and discards what it has read if it overlapped.
  */
 @SuppressWarnings("serial") // It is its own lock only to save a cache miss.
 final class LargeKey extends StampedLock {
   private static final KeySummary[] NO_SUMMARIES = {};
 
+  final byte[] entityKey;
   final TableSummaries tableSummaries;
 
   /** The id of each chunk by the least identity that it takes. The first is {@code MIN}. */
@@ -29,8 +31,14 @@ final class LargeKey extends StampedLock {
   /** Is replaced, never changed. */
   volatile KeySummary[] summaries = NO_SUMMARIES;
 
-  /** Includes retractions. */
+  /** Of the sealed chunks. Includes retractions. */
   long eventCount;
+
+  /** The version of the key after the last change of its sealed chunks. */
+  long sealedVersion;
+
+  /** No sealed event is newer. */
+  long sealedMicros;
 
   /** See {@link LargeKeyIndex}. */
   long handle;
@@ -38,15 +46,23 @@ final class LargeKey extends StampedLock {
   /** Read loops count here without synchronization, because a lost count only delays a summary. */
   int scanCount;
 
+  private final SourceTable entityKeys;
   private final SourceTable chunks;
 
   /** The last entry of {@link #chunkIds}, which takes most events, or null to look it up. */
   private @Nullable Chunk newestChunk;
 
   /** {@code floor} is the least identity that the chunk takes. */
-  record Chunk(EventIdentity floor, long floorMicros, long id) {}
+  record Chunk(EventIdentity floor, long floorMicros, long id) {
+    boolean followsFloor(EventIdentity identity) {
+      return identity.timeMicros > floorMicros || identity.compareTo(floor) >= 0;
+    }
+  }
 
-  LargeKey(SourceTable chunks, TableSummaries tableSummaries) {
+  LargeKey(
+      byte[] entityKey, SourceTable entityKeys, SourceTable chunks, TableSummaries tableSummaries) {
+    this.entityKey = entityKey;
+    this.entityKeys = entityKeys;
     this.chunks = chunks;
     this.tableSummaries = tableSummaries;
   }
@@ -56,7 +72,7 @@ final class LargeKey extends StampedLock {
     if (newestChunk == null) {
       newestChunk = toChunk(chunkIds.lastEntry());
     }
-    return identity.timeMicros > newestChunk.floorMicros
+    return newestChunk.followsFloor(identity)
         ? newestChunk
         : toChunk(chunkIds.floorEntry(identity));
   }
@@ -76,6 +92,13 @@ final class LargeKey extends StampedLock {
     newestChunk = null;
   }
 
+  /** Opens the key's current record, or returns false if it no longer refers to this object. */
+  boolean tryLoadRecord(ChunkReader reader) {
+    int length = entityKey.length;
+    reader.tryLoad(entityKeys, KeyHash.compute(entityKey, 0, length), entityKey, 0, length);
+    return reader.isHead() && KeyReference.getHandle(reader.chunk) == handle;
+  }
+
   /** Opens a chunk, or returns false if a concurrent change has removed it. */
   boolean tryLoadChunk(long chunkId, ChunkReader reader) {
     byte[] key = KeyCodec.encodeInt64(chunkId);
@@ -84,7 +107,14 @@ final class LargeKey extends StampedLock {
 
   void saveChunk(long chunkId, ChunkWriter writer) {
     byte[] key = KeyCodec.encodeInt64(chunkId);
-    chunks.put(KeyHash.computeInt64(chunkId), key, 0, key.length, writer.chunk, 0, writer.length);
+    chunks.put(
+        KeyHash.computeInt64(chunkId), key, 0, key.length, writer.finishChunk(), 0, writer.length);
+  }
+
+  void removeChunks() {
+    while (!chunkIds.isEmpty()) {
+      removeChunk(chunkIds.lastKey());
+    }
   }
 
   /** Removes the chunk whose least identity is {@code floor}. A neighbor takes its range. */

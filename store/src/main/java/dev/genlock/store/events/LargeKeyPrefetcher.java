@@ -1,9 +1,10 @@
 package dev.genlock.store.events;
 
-import dev.genlock.core.row.EventKey;
+import dev.genlock.aggregate.CachedRow;
 import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.LookupBatch;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,14 @@ public final class LargeKeyPrefetcher {
   /** Each write of a key changes all its summaries, but most keys have only one. */
   private static final int MAX_SUMMARY_COUNT = 2 * LookupBatch.WINDOW_SIZE;
 
+  /** Larger than nearly every head. */
+  private static final int MAX_RECORD_BYTES = 2 << 10;
+
   private final @Nullable LargeKey[] keys = new LargeKey[LookupBatch.WINDOW_SIZE];
   private final KeySummary[] summaries = new KeySummary[MAX_SUMMARY_COUNT];
-  private final byte[] reference = new byte[LargeKeyIndex.REFERENCE_SIZE + Long.BYTES];
+  private final long[] versions = new long[LookupBatch.WINDOW_SIZE];
+  private final long[] summaryVersions = new long[MAX_SUMMARY_COUNT];
+  private final byte[] record = new byte[MAX_RECORD_BYTES + Long.BYTES];
   private int keyCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
@@ -25,25 +31,33 @@ public final class LargeKeyPrefetcher {
 
   /** Adds the key of a lookup if it is large. {@link LookupBatch#findRow} gave {@code length}. */
   public void addLookup(LookupBatch lookups, int lookup, int length, LargeKeyIndex index) {
-    if (length == LargeKeyIndex.REFERENCE_SIZE) {
-      lookups.copyRange(lookup, 0, length, reference);
+    if (length <= KeyReference.SIZE) {
+      return;
+    }
+    lookups.copyRange(lookup, 0, KeyReference.SIZE, record);
+    if (KeyReference.isPresent(record, length)) {
       addReference(index);
     }
   }
 
-  /** Adds the entity key of an event if it is large. {@code hash} is that of the entity key. */
-  public void addEvent(EventTable table, long hash, byte[] key, int keyOffset, int keyLength) {
-    int entityLength = EventKey.getEntityKeyLength(key, keyOffset, keyLength);
-    if (table.getPrefetchedTable().copyRow(hash, key, keyOffset, entityLength, reference, 0)
-        == LargeKeyIndex.REFERENCE_SIZE) {
+  /** Adds the entity key of the sorted {@code changes}, if they will seal its head. */
+  void addChanges(EventTable table, long hash, List<EventChange> changes) {
+    // The copy also loads the middle of a small key's chunk.
+    EventChange first = changes.getFirst();
+    int length =
+        table
+            .getPrefetchedTable()
+            .copyRow(hash, first.key, first.keyOffset, first.entityKeyLength, record, 0);
+    if (length <= record.length
+        && KeyReference.isPresent(record, length)
+        && !table.fitsHead(record, length, changes)) {
       addReference(table.largeKeys);
     }
   }
 
   private void addReference(LargeKeyIndex index) {
-    if (reference[0] == 0) {
-      keys[keyCount++] = index.findCandidate(reference);
-    }
+    versions[keyCount] = KeyReference.getVersion(record);
+    keys[keyCount++] = index.findCandidate(record);
   }
 
   /** Loads what the reads of the added keys need, and forgets the keys. */
@@ -52,7 +66,7 @@ public final class LargeKeyPrefetcher {
   }
 
   /** Loads what a new event of each added key needs, and forgets the keys. Protocol loop only. */
-  public void flushWrites(KeyPrefetcher rowPrefetcher) {
+  void flushWrites(KeyPrefetcher rowPrefetcher) {
     if (keyCount == 0) {
       return;
     }
@@ -73,15 +87,26 @@ public final class LargeKeyPrefetcher {
       if (key != null) {
         for (KeySummary summary : key.summaries) {
           summaries[summaryCount] = summary;
+          summaryVersions[summaryCount] = versions[index];
           summaryCount = Math.min(summaryCount + 1, MAX_SUMMARY_COUNT - 1);
         }
       }
     }
     long sum = 0;
+    int uncachedCount = 0;
     for (int index = 0; index < summaryCount; index++) {
+      KeySummary summary = summaries[index];
+      CachedRow cached = isWrite ? null : summary.cachedRow;
+      if (cached != null && cached.getVersion() == summaryVersions[index]) {
+        sum += cached.prefetch();
+      } else {
+        summaries[uncachedCount++] = summary;
+      }
+    }
+    for (int index = 0; index < uncachedCount; index++) {
       sum += summaries[index].summary.prefetchHeaders();
     }
-    for (int index = 0; index < summaryCount; index++) {
+    for (int index = 0; index < uncachedCount; index++) {
       sum += summaries[index].summary.prefetch(isWrite);
     }
     loadSum = sum;

@@ -1,7 +1,6 @@
 package dev.genlock.store.events;
 
 import dev.genlock.aggregate.EventRows;
-import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
 import java.util.Arrays;
@@ -16,15 +15,14 @@ final class StoredEvent implements EventRows.Row {
   byte[] bytes = new byte[128];
   int wordCount;
 
-  /** Sets the identity in {@code key}, with {@code row}, whose event time must be the key's. */
-  void setEvent(byte[] key, int keyOffset, int keyLength, byte[] row, int offset, int length) {
-    int idLength = EventKey.getIdLength(key, keyOffset, keyLength);
-    resize(0);
+  /** The event time of {@code row} must be that of {@code identity}. */
+  void setEvent(EventIdentity identity, byte[] row, int offset, int length) {
+    int idLength = identity.idLength;
     resize(Math.ceilDiv(ROW_OFFSET + length + idLength, Long.BYTES));
+    LittleEndian.putLong(bytes, (wordCount - 1) * Long.BYTES, 0);
     LittleEndian.putInt(bytes, 0, length << Byte.SIZE | idLength);
     System.arraycopy(row, offset, bytes, ROW_OFFSET, length);
-    int idOffset = EventKey.getIdOffset(key, keyOffset, keyLength);
-    System.arraycopy(key, idOffset, bytes, ROW_OFFSET + length, idLength);
+    System.arraycopy(identity.id, identity.idOffset, bytes, ROW_OFFSET + length, idLength);
   }
 
   void copyFrom(StoredEvent source) {

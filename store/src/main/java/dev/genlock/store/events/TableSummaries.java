@@ -2,6 +2,7 @@ package dev.genlock.store.events;
 
 import dev.genlock.aggregate.SummaryWriter;
 import dev.genlock.transform.ViewTransform;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +36,24 @@ final class TableSummaries {
   private final LinkedHashSet<KeySummary> unfinished = new LinkedHashSet<>();
 
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  private final Consumer<LargeKey> sealHead;
+  private final List<EventChange> insertions = new ArrayList<>();
+  private final StoredEvent insertedEvent = new StoredEvent();
   private final KeyCursor cursor = new KeyCursor();
   private Map<ViewTransform, SummaryWriter> writers = new LinkedHashMap<>();
   private long minReadMicros = Long.MIN_VALUE / 2;
   private long byteCount;
+  private boolean allowsHeads = true;
+
+  /** {@code sealHead} moves the events of a key's head to its sealed chunks. */
+  TableSummaries(Consumer<LargeKey> sealHead) {
+    this.sealHead = sealHead;
+  }
+
+  /** Returns whether the reads of every view can add the events of a head to its summary. */
+  boolean allowsHeads() {
+    return allowsHeads;
+  }
 
   void addKey(LargeKey key) {
     keys.add(key);
@@ -86,6 +102,7 @@ final class TableSummaries {
     if (!writers.equals(newWriters)) {
       Map<ViewTransform, SummaryWriter> oldWriters = writers;
       writers = newWriters;
+      allowsHeads = writers.values().stream().allMatch(SummaryWriter::canOmitEvents);
       summaries.stream()
           .filter(summary -> !writers.containsKey(summary.view))
           .toList()
@@ -105,37 +122,56 @@ final class TableSummaries {
     }
   }
 
-  /**
-   * Follows the change of one event, which the key's chunks have already. Null stands for no event
-   * or a retraction.
-   */
-  void handleChange(
+  /** Returns the listener for changes of {@code key}, which {@link #finishChanges} must follow. */
+  ChunkWriter.ChangeListener beginChanges(LargeKey key) {
+    for (KeySummary summary : key.summaries) {
+      summary.writer.discardTiles(summary.summary, minReadMicros);
+    }
+    return (change, oldEvent, newEvent) -> {
+      if (oldEvent != null) {
+        replaceEvent(key, change.identity, oldEvent, newEvent);
+      } else if (newEvent != null && key.summaries.length > 0) {
+        insertions.add(change);
+      }
+    };
+  }
+
+  private void replaceEvent(
       LargeKey key,
       EventIdentity identity,
       @Nullable StoredEvent oldEvent,
       @Nullable StoredEvent newEvent) {
     for (KeySummary summary : key.summaries) {
-      if (identity.compareTo(summary.start) < 0) {
-        continue;
-      }
-      summary.writer.discardTiles(summary.summary, minReadMicros);
-      if (!summary.writer.tryReplace(summary.summary, oldEvent, newEvent)) {
+      if ((summary.isBuilt || identity.compareTo(summary.start) >= 0)
+          && !summary.writer.tryReplace(
+              summary.summary, skipRetraction(oldEvent), skipRetraction(newEvent))) {
         removeSummary(summary);
-        continue;
       }
-      if (oldEvent != null
-          && summary.summary.needsRepair()
-          && !unfinished.contains(summary)
-          && !tryRepair(summary)) {
+    }
+  }
+
+  private static @Nullable StoredEvent skipRetraction(@Nullable StoredEvent event) {
+    return event == null || event.isRetraction() ? null : event;
+  }
+
+  /** Called once the chunks of {@code key} have all changes. */
+  void finishChanges(LargeKey key) {
+    // In ascending order, each event usually falls into the newest tile, which is the cheapest.
+    while (!insertions.isEmpty()) {
+      EventChange change = insertions.removeLast();
+      replaceEvent(key, change.identity, null, change.copyEvent(insertedEvent));
+    }
+    for (KeySummary summary : key.summaries) {
+      if (summary.summary.needsRepair() && !unfinished.contains(summary) && !tryRepair(summary)) {
         unfinished.add(summary);
       }
       updateByteCount(summary);
     }
   }
 
-  /** Called when {@code key} has got one more event. */
-  void handleGrowth(LargeKey key) {
-    if (key.eventCount == EAGER_EVENT_COUNT) {
+  /** Called when the head of {@code key}, which had {@code oldEventCount}, has been sealed. */
+  void handleGrowth(LargeKey key, long oldEventCount) {
+    if (oldEventCount < EAGER_EVENT_COUNT && key.eventCount >= EAGER_EVENT_COUNT) {
       writers.keySet().forEach(view -> startSummary(key, view));
     }
   }
@@ -191,6 +227,9 @@ final class TableSummaries {
 
   private void startSummary(LargeKey key, ViewTransform view) {
     SummaryWriter writer = writers.get(view);
+    if (writer != null && !writer.canOmitEvents()) {
+      sealHead.accept(key);
+    }
     KeySummary existing = key.findSummary(view);
     if (writer == null || (existing != null && !existing.isOutdated)) {
       return;
@@ -222,7 +261,7 @@ final class TableSummaries {
     SummaryWriter writer = summary.writer;
     writer.discardTiles(summary.summary, minReadMicros);
     long startMicros = writer.getStartMicros(summary.summary);
-    cursor.selectKey(summary.key);
+    cursor.selectSealedChunks(summary.key);
     cursor.seekBefore(summary.start);
     int remainingCount = maxUpdateCount;
     while (cursor.moveToPreviousRow() && cursor.getRow().getTimeMicros() >= startMicros) {
@@ -243,7 +282,7 @@ final class TableSummaries {
   }
 
   private boolean tryRepair(KeySummary summary) {
-    cursor.selectKey(summary.key);
+    cursor.selectSealedChunks(summary.key);
     return summary.writer.repair(summary.summary, cursor, REPAIR_SLICE_EVENT_COUNT);
   }
 

@@ -2,8 +2,8 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.store.events.EventBatch;
 import dev.genlock.store.events.EventTable;
-import dev.genlock.store.events.LargeKeyPrefetcher;
 import dev.genlock.store.table.SourceTable;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class RowLoader {
 
   private final boolean[] unshared = new boolean[WINDOW_ROWS];
   private final ShardState state;
-  private @Nullable LargeKeyPrefetcher largeKeys;
+  private @Nullable EventBatch events;
   private int count;
 
   RowLoader(ShardState state) {
@@ -31,8 +31,8 @@ final class RowLoader {
   }
 
   /**
-   * Puts the rows, apart from a last window, and returns their count. All calls up to a {@link
-   * #flush} must read one array.
+   * Puts the rows, apart from events and a last window, and returns their count. All calls up to a
+   * {@link #flush} must read one array.
    *
    * @param areUnshared true if no other thread can be reading the served rows that these replace
    * @param areInFile true if the caller adds the rows to their table's {@link TableCopy}
@@ -66,7 +66,13 @@ final class RowLoader {
         (isStaged ? table.newestStagedRow : table.newestRow).recordRow(rows);
       }
       SourceTable destination = state.getRowsFor(table, isStaged, rows);
-      if ((isStaged || areInFile) && !(destination instanceof EventTable)) {
+      if (destination instanceof EventTable eventTable) {
+        if (events == null) {
+          events = new EventBatch(state.getPrefetcher());
+        }
+        events.addRow(eventTable, rows);
+        continue;
+      } else if (isStaged || areInFile) {
         putUnreadRow(destination, rows);
         continue;
       }
@@ -78,7 +84,7 @@ final class RowLoader {
       rowLengths[count] = rows.getRowLength();
       unshared[count] = areUnshared || isStaged;
       if (++count == WINDOW_ROWS) {
-        flush(bytes);
+        putWindow(bytes);
       }
     }
     return rowCount;
@@ -103,15 +109,19 @@ final class RowLoader {
   }
 
   void flush(byte[] bytes) {
+    putWindow(bytes);
+    if (events != null) {
+      events.applyChanges();
+    }
+  }
+
+  private void putWindow(byte[] bytes) {
     int windowRowCount = count;
     count = 0;
     for (int i = 0; i < windowRowCount; i++) {
       state.getPrefetcher().addKey(destinations[i], hashes[i]);
     }
     state.getPrefetcher().flush();
-    if (!state.getLargeKeys().isEmpty()) {
-      prefetchLargeKeys(bytes, windowRowCount);
-    }
     for (int i = 0; i < windowRowCount; i++) {
       SourceTable rows = destinations[i];
       if (rowLengths[i] == 0) {
@@ -124,17 +134,5 @@ final class RowLoader {
             hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
       }
     }
-  }
-
-  private void prefetchLargeKeys(byte[] bytes, int windowRowCount) {
-    if (largeKeys == null) {
-      largeKeys = new LargeKeyPrefetcher();
-    }
-    for (int i = 0; i < windowRowCount; i++) {
-      if (destinations[i] instanceof EventTable events) {
-        largeKeys.addEvent(events, hashes[i], bytes, keyOffsets[i], keyLengths[i]);
-      }
-    }
-    largeKeys.flushWrites(state.getPrefetcher());
   }
 }

@@ -12,6 +12,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.store.table.LookupBatch;
@@ -19,9 +20,11 @@ import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableFactory;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.transform.ViewProjector.AggregateSelection;
+import dev.genlock.transform.ViewTransform;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +36,11 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AggregateReadsTest {
   private static final long SECOND = 1_000_000;
-  private static final ViewDefinition VIEW =
+  private static final List<ViewDefinition> VIEWS =
       DefinitionParser.parse(
               "a.yaml",
               """
@@ -67,25 +70,41 @@ class AggregateReadsTest {
                     - {name: approx, type: int64, function: approx_distinct, expression: id, window: 60s}
                     - {name: p90, type: float64, function: approx_percentile, percentile: 90, expression: amount, window: 60s}
                     - {name: decayed, type: float64, function: decayed_sum, half_life: 10s, expression: amount, window: 60s}
+                - name: totals
+                  source: orders
+                  group_by: [zone]
+                  max_staleness: never
+                  features:
+                    - {name: count, type: int64, function: count, window: 100s, step: 10s}
+                    - {name: max, type: float64, function: max, expression: amount, window: 100s, step: 10s}
+                    - {name: short_count, type: int64, function: count, filter: amount > 9.0, window: 2s}
+                    - {name: sum, type: float64, function: sum, expression: amount - 500.0, window: 60s}
+                    - {name: id_sum, type: int64, function: sum, expression: id, window: 60s}
+                    - {name: variance, type: float64, function: variance, expression: amount, window: 3s}
+                    - {name: min, type: float64, function: min, expression: amount, window: 1s}
+                    - {name: large, type: float64, function: mean, expression: amount / 108.0, decimals: 18, window: 2s}
               """)
           .resolve(DefinitionLookup.EMPTY)
-          .views()
-          .getFirst();
+          .views();
 
-  private static final ViewAggregator AGGREGATOR = ViewAggregator.compile(VIEW);
-  private static final AggregateSelection SELECTION =
-      new AggregateSelection(AGGREGATOR.getInputTransform(), AGGREGATOR.selectAllFeatures());
+  private static final AggregateSelection ALL_FUNCTIONS = selectView("load");
+
+  /** Its functions have states of a fixed size, so its keys have heads, and its rows are cached. */
+  private static final AggregateSelection TOTALS = selectView("totals");
 
   private final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
   private final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
   private final TableDirectory directory = new TableDirectory();
-  private final SourceRowEncoder encoder = new SourceRowEncoder(VIEW.source());
+  private final SourceRowEncoder encoder = new SourceRowEncoder(VIEWS.getFirst().source());
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
   private final AggregateReads reads = new AggregateReads();
   private SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
   private long nowMicros = 1_800_000_000 * SECOND;
+  private long watermarkMicros = 42;
   private long completeSinceMicros = Long.MIN_VALUE;
+  private AggregateSelection selection = ALL_FUNCTIONS;
+  private List<ViewTransform> maintainedViews = List.of(selection.transform());
 
   AggregateReadsTest() {
     table.publishTo(directory, 1, 1, 1);
@@ -97,19 +116,25 @@ class AggregateReadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void summaryEqualsAScanWhileItIsBuiltRepairedAndChanged(int seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void summaryEqualsAScanWhileItIsBuiltRepairedAndChanged(int seed, boolean hasHeads) {
+    if (hasHeads) {
+      maintainView(TOTALS);
+    }
     SplittableRandom random = new SplittableRandom(seed);
     List<long[]> identities = new ArrayList<>();
     int summaryReadCount = 0;
     for (int step = 0; step < 12_000; step++) {
       nowMicros += random.nextInt(20_000);
+      // Such a period fills heads, and corrects and retracts their events.
+      boolean isOrdered = hasHeads && step / 200 % 2 == 1;
       boolean isNew = identities.isEmpty() || random.nextInt(3) > 0;
       if (isNew) {
-        long ageMicros = random.nextLong(-SECOND, random.nextBoolean() ? SECOND : 120 * SECOND);
+        long maxAgeMicros = random.nextBoolean() ? SECOND : 120 * SECOND;
+        long ageMicros = isOrdered ? -SECOND : random.nextLong(-SECOND, maxAgeMicros);
         identities.add(new long[] {nowMicros - ageMicros, step});
       }
-      int age = isNew ? 0 : random.nextInt(1 + random.nextInt(identities.size()));
+      int age = isNew ? 0 : random.nextInt(1 + random.nextInt(isOrdered ? 3 : identities.size()));
       long[] identity = identities.get(identities.size() - 1 - age);
       if (!isNew && random.nextInt(3) == 0) {
         removeEvent(identity[0], identity[1]);
@@ -121,10 +146,78 @@ class AggregateReadsTest {
         updateSummaries();
         runSlices(random.nextInt(2));
         assertThat(readRow(reads, 0)).isEqualTo(scanRow(0));
+        nowMicros += random.nextInt(300_000);
+        assertThat(readRow(reads, 0)).as("a read without a change").isEqualTo(scanRow(0));
         summaryReadCount += hasBuiltSummary(0) ? 1 : 0;
       }
     }
     assertThat(summaryReadCount).isGreaterThan(100);
+  }
+
+  @Test
+  void cachedRowEndsWithAWriteAStepOrAnotherCompleteTime() {
+    maintainView(TOTALS);
+    putOrderedEvents(0, 100);
+    summarizeKey(0);
+    assertThat(readValue(0, 0)).isEqualTo(100L);
+    assertThat(findSummary(0).cachedRow).isNotNull();
+
+    putOrderedEvents(100, 101);
+    assertThat(readValue(0, 0)).isEqualTo(101L);
+    completeSinceMicros = nowMicros - 60 * SECOND;
+    assertThat(getLayout().getStatus(readRow(reads, 0), 0, 0)).isEqualTo(FeatureStatus.INCOMPLETE);
+    completeSinceMicros = Long.MIN_VALUE;
+    nowMicros += 110 * SECOND;
+    assertThat(readValue(0, 0)).isEqualTo(0L);
+  }
+
+  @Test
+  void cachedRowIsNotReturnedForOtherFeaturesOrWithItsOldWatermark() {
+    maintainView(TOTALS);
+    putOrderedEvents(0, 100);
+    summarizeKey(0);
+    for (int round = 0; round < 2; round++) {
+      for (int feature = 0; feature < 2; feature++) {
+        selection =
+            new AggregateSelection(TOTALS.transform(), BitSet.valueOf(new long[] {1L << feature}));
+        watermarkMicros++;
+
+        assertThat(readRow(reads, 0)).isEqualTo(scanRow(0));
+      }
+    }
+  }
+
+  @Test
+  void viewThatCannotAddAHeadSealsItForItsSummary() {
+    maintainView(TOTALS);
+    putOrderedEvents(0, 70);
+    summarizeKey(0);
+    assertThat(loadRecord(0).getEventCount()).isEqualTo(5);
+
+    selection = ALL_FUNCTIONS;
+    maintainedViews = List.of(TOTALS.transform(), ALL_FUNCTIONS.transform());
+    summarizeKey(0);
+    putOrderedEvents(70, 71);
+
+    assertThat(loadRecord(0).getEventCount()).isZero();
+    assertThat(readValue(0, 9)).isEqualTo(List.of(70, 69, 68));
+    selection = TOTALS;
+    assertThat(readValue(0, 0)).isEqualTo(71L);
+  }
+
+  @Test
+  void headThatIsSealedBetweenTheLookupAndTheReadCountsOnce() {
+    maintainView(TOTALS);
+    putOrderedEvents(0, 70);
+    summarizeKey(0);
+    putOrderedEvents(70, 71);
+    TableFactory.Reader memoryReader = memory.registerReader();
+    memoryReader.enter();
+
+    byte[] row = readRow(reads, 0, () -> putOrderedEvents(71, 100));
+
+    memoryReader.exit();
+    assertThat(getLayout().getValue(row, 0, 0)).isEqualTo(100L);
   }
 
   @Test
@@ -134,7 +227,7 @@ class AggregateReadsTest {
       putEvent(0, nowMicros, id, (double) id, "t" + id % 7);
     }
     updateSummaries();
-    assertThat(maintainer.isBuilding(SELECTION.transform())).isTrue();
+    assertThat(maintainer.isBuilding(selection.transform())).isTrue();
 
     putEvent(0, nowMicros, -1, 5.0, "old");
     putEvent(0, nowMicros, 0, null, "t");
@@ -156,9 +249,9 @@ class AggregateReadsTest {
     assertThat(reads.lacksSummary()).isTrue();
 
     updateSummaries();
-    assertThat(maintainer.isBuilding(SELECTION.transform())).isTrue();
+    assertThat(maintainer.isBuilding(selection.transform())).isTrue();
     runSlices(Integer.MAX_VALUE);
-    assertThat(maintainer.isBuilding(SELECTION.transform())).isFalse();
+    assertThat(maintainer.isBuilding(selection.transform())).isFalse();
     assertThat(readValue(0, 1)).isEqualTo(500.0);
 
     putEvent(0, nowMicros, 7, null, "t");
@@ -225,9 +318,8 @@ class AggregateReadsTest {
     byte[] row = readRow(reads, 5);
 
     assertThat(RowHeader.getEventTimeMicros(row, 0)).isEqualTo(42);
-    assertThat(AGGREGATOR.getOutputLayout().getStatus(row, 0, 0))
-        .isEqualTo(FeatureStatus.INCOMPLETE);
-    assertThat(AGGREGATOR.getOutputLayout().getStatus(row, 0, 2)).isEqualTo(FeatureStatus.NULL);
+    assertThat(getLayout().getStatus(row, 0, 0)).isEqualTo(FeatureStatus.INCOMPLETE);
+    assertThat(getLayout().getStatus(row, 0, 2)).isEqualTo(FeatureStatus.NULL);
     assertThat(readValue(5, 4)).isEqualTo(0.0);
     assertThat(readValue(5, 9)).isEqualTo(List.of());
   }
@@ -270,6 +362,34 @@ class AggregateReadsTest {
     reader.join();
   }
 
+  private static AggregateSelection selectView(String name) {
+    ViewAggregator view =
+        ViewAggregator.compile(
+            VIEWS.stream().filter(other -> other.name().equals(name)).findFirst().orElseThrow());
+    return new AggregateSelection(view.getInputTransform(), view.selectAllFeatures());
+  }
+
+  private void maintainView(AggregateSelection view) {
+    selection = view;
+    maintainedViews = List.of(view.transform());
+  }
+
+  private RowLayout getLayout() {
+    return new ViewAggregator(selection.transform()).getOutputLayout();
+  }
+
+  private void putOrderedEvents(int firstId, int endId) {
+    for (int id = firstId; id < endId; id++) {
+      putEvent(0, nowMicros + id, id, 1.0, "t");
+    }
+  }
+
+  private ChunkReader loadRecord(long key) {
+    ChunkReader record = new ChunkReader();
+    table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, record);
+    return record;
+  }
+
   /** A null {@code amount} retracts the event. */
   private void putEvent(long key, long timeMicros, long id, Double amount, String tag) {
     Map<String, Object> values = createIdentity(key, timeMicros, id);
@@ -292,8 +412,7 @@ class AggregateReadsTest {
   }
 
   private void updateSummaries() {
-    maintainer.update(
-        consumer -> consumer.accept(table, List.of(SELECTION.transform())), nowMicros);
+    maintainer.update(consumer -> consumer.accept(table, maintainedViews), nowMicros);
   }
 
   private void runSlices(int maxCount) {
@@ -312,9 +431,8 @@ class AggregateReadsTest {
   }
 
   private KeySummary findSummary(long key) {
-    LargeKey largeKey =
-        table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, new ChunkReader());
-    return largeKey == null ? null : largeKey.findSummary(SELECTION.transform());
+    ChunkReader record = loadRecord(key);
+    return record.isHead() ? table.getLargeKey(record).findSummary(selection.transform()) : null;
   }
 
   private boolean hasBuiltSummary(long key) {
@@ -322,26 +440,33 @@ class AggregateReadsTest {
   }
 
   private Object readValue(long key, int column) {
-    return AGGREGATOR.getOutputLayout().getValue(readRow(reads, key), 0, column);
+    return getLayout().getValue(readRow(reads, key), 0, column);
   }
 
   private byte[] readRow(AggregateReads loopReads, long key) {
+    return readRow(loopReads, key, () -> {});
+  }
+
+  private byte[] readRow(AggregateReads loopReads, long key, Runnable afterLookup) {
     LookupBatch lookups = new LookupBatch();
     lookups.setLookup(0, directory, 1, 1, KeyHash.computeInt64(key));
     lookups.findRecords(0, 1);
     int length = lookups.findRow(0, KeyCodec.encodeInt64(key), 0, Long.BYTES);
-    Watermark watermark = new Watermark(1, completeSinceMicros, 42);
+    afterLookup.run();
+    Watermark watermark = new Watermark(1, completeSinceMicros, watermarkMicros);
     ViewReader reader =
-        loopReads.readRow(SELECTION, lookups, 0, length, largeKeys, watermark, nowMicros);
+        loopReads.readRow(selection, lookups, 0, length, largeKeys, watermark, nowMicros);
     return reader == null ? null : Arrays.copyOf(reader.getRow(), reader.getRowLength());
   }
 
   private byte[] scanRow(long key) {
     KeyCursor cursor = new KeyCursor();
-    cursor.selectKey(table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, cursor.reader));
+    table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, cursor.reader);
+    cursor.selectRecord(cursor.reader.isHead() ? table.getLargeKey(cursor.reader) : null);
     cursor.seekToEnd();
-    ViewReader reader = new ViewReader(AGGREGATOR, SELECTION.features());
-    reader.setTimes(nowMicros, 42, completeSinceMicros);
+    ViewReader reader =
+        new ViewReader(new ViewAggregator(selection.transform()), selection.features());
+    reader.setTimes(nowMicros, watermarkMicros, completeSinceMicros);
     assertThat(reader.scanEvents(cursor, Integer.MAX_VALUE)).isEqualTo(ViewReader.Outcome.COMPLETE);
     return Arrays.copyOf(reader.getRow(), reader.getRowLength());
   }

@@ -32,6 +32,9 @@ class EventTableTest {
   private final List<byte[]> usedKeys = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(1);
 
+  /** Takes the changes instead of the table, unless it is null. */
+  private RowBlockWriter block;
+
   @AfterEach
   void closeMemory() {
     memory.close();
@@ -75,6 +78,32 @@ class EventTableTest {
 
     assertThat(lastingKeys).isNotEmpty();
     assertThat(scannedRows.keySet().containsAll(lastingKeys)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void batchHasTheEffectOfItsChangesInOrder(int seed) {
+    random = new SplittableRandom(seed);
+    EventBatch batch = new EventBatch(memory.createPrefetcher());
+    for (int round = 0; round < 60; round++) {
+      block = new RowBlockWriter();
+      for (int count = random.nextInt(1 + random.nextInt(900)); count >= 0; count--) {
+        changeRandomRow(round / 15 % 2 == 0 ? 20 : 95);
+      }
+      for (RowBlockReader row = block.createReader(); row.next(); ) {
+        batch.addRow(table, row);
+      }
+      batch.applyChanges();
+      // The table must not keep a reference to the block.
+      Arrays.fill(block.getBuffer(), (byte) 0);
+
+      assertThat(scanRows(4000, () -> {}).equals(expectedRows)).isTrue();
+      assertThat(table.getRowCount()).isEqualTo(expectedRows.size());
+    }
+    for (byte[] key : usedKeys) {
+      assertThat(table.contains(0, key, 0, key.length))
+          .isEqualTo(expectedRows.containsKey(ByteBuffer.wrap(key)));
+    }
   }
 
   @Test
@@ -128,14 +157,23 @@ class EventTableTest {
     Arrays.fill(row, length - random.nextInt(8), length, (byte) 0);
     LittleEndian.putLong(
         row, RowHeader.EVENT_TIME_OFFSET, EventKey.getTimeMicros(key, 0, key.length));
-    table.put(0, key, 0, key.length, row, 0, length);
     expectedRows.put(ByteBuffer.wrap(key), ByteBuffer.wrap(row));
+    if (block != null) {
+      block.append(1, key, 0, key.length, row, 0, length);
+      return;
+    }
+    table.put(0, key, 0, key.length, row, 0, length);
     byte[] copy = new byte[length];
     assertThat(table.copyRow(0, key, 0, key.length, copy, 0)).isEqualTo(length);
     assertThat(Arrays.equals(copy, row)).isTrue();
   }
 
   private void removeRow(byte[] key) {
+    if (block != null) {
+      expectedRows.remove(ByteBuffer.wrap(key));
+      block.append(1, key, 0, key.length, key, 0, 0);
+      return;
+    }
     assertThat(table.remove(0, key, 0, key.length))
         .isEqualTo(expectedRows.remove(ByteBuffer.wrap(key)) != null);
     assertThat(table.contains(0, key, 0, key.length)).isFalse();

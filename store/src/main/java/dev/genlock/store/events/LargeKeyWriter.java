@@ -1,0 +1,103 @@
+package dev.genlock.store.events;
+
+import java.util.List;
+
+/** Changes the sealed chunks of one table's large keys, whose locks the caller holds. */
+final class LargeKeyWriter {
+  private final ChunkReader reader = new ChunkReader();
+  private final ChunkWriter writer;
+  private long lastChunkId;
+
+  LargeKeyWriter(ChunkWriter writer) {
+    this.writer = writer;
+  }
+
+  /** Gives the new {@code key} the events in the writer. */
+  void createChunks(LargeKey key) {
+    key.eventCount = writer.eventCount;
+    key.addChunk(EventIdentity.MIN, ++lastChunkId);
+    saveChunk(key, EventIdentity.MIN, lastChunkId);
+  }
+
+  /** Applies {@code changes}, which descend strictly by identity. */
+  void changeChunks(LargeKey key, List<EventChange> changes, ChunkWriter.ChangeListener listener) {
+    for (int start = 0, end = 0; start < changes.size(); start = end) {
+      LargeKey.Chunk chunk = key.getChunk(changes.get(end++).identity);
+      while (end < changes.size() && chunk.followsFloor(changes.get(end).identity)) {
+        end++;
+      }
+      key.tryLoadChunk(chunk.id(), reader);
+      key.eventCount += writer.writeChanges(reader, changes, start, end, listener);
+      saveChunk(key, chunk.floor(), chunk.id());
+    }
+  }
+
+  /** Returns the length of the chunk that it has read last. */
+  int getLoadedLength() {
+    return reader.length;
+  }
+
+  /** Saves the events in {@code writer} as the chunk at {@code floor}, or as several. */
+  private void saveChunk(LargeKey key, EventIdentity floor, long chunkId) {
+    if (writer.eventCount == 0) {
+      key.removeChunk(floor);
+      return;
+    } else if (writer.eventCount > 1 && !writer.fitsChunk()) {
+      saveNewerChunks(key, floor);
+    }
+    key.saveChunk(chunkId, writer);
+  }
+
+  /** Splits the events in {@code writer}, and leaves only those of the oldest chunk there. */
+  private void saveNewerChunks(LargeKey key, EventIdentity floor) {
+    int eventCount = writer.eventCount;
+    int capacity =
+        Math.clamp(
+            (long) eventCount * ChunkWriter.MAX_CHUNK_BYTES / writer.length,
+            1,
+            ChunkReader.MAX_EVENT_COUNT);
+    // Events that arrive in either order of time leave full chunks behind.
+    int newestCount;
+    if (writer.areChangesNewest && key.chunkIds.higherKey(floor) == null) {
+      newestCount = (eventCount - 1) % capacity + 1;
+    } else if (writer.areChangesOldest && floor.compareTo(EventIdentity.MIN) == 0) {
+      newestCount = capacity;
+    } else {
+      capacity = Math.ceilDiv(eventCount, Math.ceilDiv(eventCount, capacity));
+      newestCount = capacity;
+    }
+    reader.openCopy(writer);
+    writer.begin();
+    for (int maxCount = newestCount; reader.readEvent(); ) {
+      StoredEvent event = reader.event;
+      if (writer.eventCount == maxCount
+          || (writer.eventCount > 0
+              && Math.max(writer.length, event.getRowLength()) > ChunkWriter.MAX_CHUNK_BYTES)) {
+        key.addChunk(writer.copyLastIdentity(), ++lastChunkId);
+        key.saveChunk(lastChunkId, writer);
+        writer.begin();
+        maxCount = capacity;
+      }
+      writer.appendEvent(event);
+    }
+  }
+
+  /** Returns whether the events of {@code key} are few enough to put them into the writer. */
+  boolean tryMergeChunks(LargeKey key) {
+    // Well below the limits of a chunk, so that a key does not change its form with each write.
+    if (key.eventCount > ChunkReader.MAX_EVENT_COUNT / 2) {
+      return false;
+    }
+    writer.begin();
+    for (long chunkId : key.chunkIds.descendingMap().values()) {
+      key.tryLoadChunk(chunkId, reader);
+      while (reader.readEvent()) {
+        writer.appendEvent(reader.event);
+        if (writer.length > ChunkWriter.MAX_CHUNK_BYTES / 2) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}
