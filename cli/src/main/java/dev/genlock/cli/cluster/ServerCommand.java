@@ -18,6 +18,7 @@ import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistrySettings;
 import dev.genlock.registry.server.RegistrySupervisor;
 import dev.genlock.store.node.StoreNodeSettings;
+import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.server.StoreServer;
 import dev.genlock.store.server.StoreSettings;
 import dev.genlock.store.server.WarmupSettings;
@@ -89,6 +90,7 @@ public final class ServerCommand implements Callable<Integer> {
   }
 
   private RunningNode startRegistry() {
+    ThreadPriority.setProcessPriority(ThreadPriority.Role.REGISTRY);
     RegistrySettings settings =
         new RegistrySettings(
             new RegistryNodeSettings(
