@@ -5,6 +5,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.control.ReadStatistics;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,10 @@ final class ReadRecorder {
 
   private final int[] latencyCounts = new int[ReadStatistics.LATENCY_BUCKET_COUNT];
   private final Map<GenerationName, long[]> statusCounts = new HashMap<>();
+
+  /** The arrays of {@link #statusCounts}, by a key that is cheaper to hash and compare. */
+  private final IdentityHashMap<ViewDecoder, long[]> countsByDecoder = new IdentityHashMap<>(8);
+
   private long failureCount;
   private long vectorCount;
 
@@ -71,22 +76,28 @@ final class ReadRecorder {
         feature++;
         continue;
       }
-      long[] counts =
-          statusCounts.computeIfAbsent(decoder.name, name -> new long[ReadStatistics.STATUS_COUNT]);
+      long[] counts = countsByDecoder.get(decoder);
+      if (counts == null) {
+        counts =
+            statusCounts.computeIfAbsent(
+                decoder.name, name -> new long[ReadStatistics.STATUS_COUNT]);
+        countsByDecoder.put(decoder, counts);
+      }
       KeyLookup lookup = call.lookupsByVector[decoder.groupIndex * call.vectorCount + vectorIndex];
       byte[] reply = Objects.requireNonNull(lookup.reply);
       int rowIndex = lookup.firstRowIndex + decoder.indexInGroup;
+      int first = feature;
       do {
-        int status = rowStatuses[rowIndex];
-        if (status == PRESENT) {
-          status =
-              decoder
-                  .layout
-                  .getStatus(reply, call.rowOffsets[rowIndex], columns[feature])
-                  .ordinal();
-        }
-        counts[status] += stride;
-      } while (++feature < decoders.length && decoders[feature] == decoder);
+        feature++;
+      } while (feature < decoders.length && decoders[feature] == decoder);
+      int offset = call.rowOffsets[rowIndex];
+      if (rowStatuses[rowIndex] != PRESENT || !decoder.layout.hasNull(reply, offset)) {
+        counts[rowStatuses[rowIndex]] += stride * (feature - first);
+        continue;
+      }
+      for (int index = first; index < feature; index++) {
+        counts[decoder.layout.getStatus(reply, offset, columns[index]).ordinal()] += stride;
+      }
     }
   }
 }
