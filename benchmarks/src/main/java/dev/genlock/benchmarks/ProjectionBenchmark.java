@@ -154,7 +154,11 @@ public final class ProjectionBenchmark {
     lookups.findRecords(0, LookupBatch.WINDOW_SIZE);
     int byteCount = 0;
     for (int i = 0; i < LookupBatch.WINDOW_SIZE && lastStage != Stage.FIND; i++) {
-      int length = lookups.findRow(i, keys, (first + i) * Long.BYTES, Long.BYTES);
+      int keyOffset = (first + i) * Long.BYTES;
+      int length =
+          lastStage == Stage.COPY
+              ? lookups.findRow(i, keys, keyOffset, Long.BYTES)
+              : projection.loadRow(i, keys, keyOffset, Long.BYTES);
       if (length >= 0 && lastStage == Stage.COPY) {
         lookups.copyRange(i, 0, length, sourceRow);
       } else if (length >= 0) {

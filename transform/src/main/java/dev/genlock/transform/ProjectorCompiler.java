@@ -7,7 +7,6 @@ import dev.genlock.core.row.RowLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class ProjectorCompiler {
   static final long STORED_INPUT = 0;
   static final int UNSELECTED_SLOT = 0;
-  static final int LINEAR_FORM_LENGTH = 5;
+  static final int LINEAR_FORM_LENGTH = 4;
 
   /** An unaligned load of 8 bytes holds at least this many bits of a bitmap. */
   private static final int MAX_NULL_MOVE_BITS = 56;
 
   private static final int MAX_COPIED_GAP_BYTES = 32;
-  private static final List<Map.Entry<ValueType, Integer>> LOAD_OPCODES =
-      List.of(
-          Map.entry(ValueType.FLOAT32, PrimitiveMachine.LOAD_FLOAT32),
-          Map.entry(ValueType.FLOAT64, PrimitiveMachine.LOAD_64),
-          Map.entry(ValueType.INT32, PrimitiveMachine.LOAD_INT32),
-          Map.entry(ValueType.INT64, PrimitiveMachine.LONG_TO_DOUBLE));
 
   private final RowLayout source;
   private final RowLayout whole;
@@ -86,13 +79,13 @@ final class ProjectorCompiler {
       addValueSteps(feature, columnIds);
     }
     sectionEnds[5] = stepCount;
-    addInputRanges(valueFeatures);
-    sectionEnds[6] = stepCount;
     for (int i = 0; i < computedColumns.length; i++) {
       steps[sectionEnds[2] + i] |= encodeStep(0, 0, 0, stepCount);
       FeatureProgram program = programs.get(features[computedColumns[i]]);
       Arrays.stream(((FeatureProgram.Primitive) program).code()).forEach(this::addStep);
     }
+    sectionEnds[6] = stepCount;
+    addInputRanges(valueFeatures);
     return new ViewProjector(
         Arrays.copyOf(steps, stepCount), sectionEnds, source, selected, whole, aggregateSelection);
   }
@@ -125,10 +118,10 @@ final class ProjectorCompiler {
     }
   }
 
-  /** A move copies 8 bytes from the offset in its argument, which may cover several columns. */
+  /** A move copies columns that lie equally far apart in both rows, with the bytes between them. */
   private void addSlotMoves() {
     int shift = 0;
-    int coveredEnd = 0;
+    int start = -1;
     for (int column = 0; column < features.length; column++) {
       int sourceColumn = findCopiedColumn(column);
       int width = selected.getType(column).getFixedWidth();
@@ -137,31 +130,35 @@ final class ProjectorCompiler {
       }
       int slot = selected.getSlotOffset(column);
       int columnShift = source.getSlotOffset(sourceColumn) - slot;
-      int start = columnShift == shift ? Math.max(slot, coveredEnd) : slot;
-      if (start < slot + width) {
-        addStep(encodeStep(start, 0, 0, start + columnShift));
+      if (start < 0 || columnShift != shift) {
+        start = slot;
         shift = columnShift;
-        coveredEnd = start + Long.BYTES;
+        addStep(0);
       }
+      steps[stepCount - 1] =
+          ViewProjector.encodeSlotMove(start, start + shift, slot + width - start);
     }
   }
 
   /**
-   * A form's argument is the slot of its column. The next step holds the opcode that loads the
-   * column and the offset of its null bit, and three more hold the constants. Forms of one type are
-   * adjacent, which helps branch prediction.
+   * A form's argument holds the slot of its column and, from bit 16, the offset of its null bit.
+   * Three more steps hold the constants.
    */
   private void addLinearForms() {
-    for (Map.Entry<ValueType, Integer> load : LOAD_OPCODES) {
-      for (int column = 0; column < features.length; column++) {
-        LinearForm form = linearForms[column];
-        if (form != null && source.getType(form.column()) == load.getKey()) {
-          addStep(encodeResultStep(column, source.getSlotOffset(form.column())));
-          addStep(encodeStep(load.getValue(), 0, 0, source.getNullBitOffset(form.column())));
-          addStep(Double.doubleToRawLongBits(form.factor()));
-          addStep(Double.doubleToRawLongBits(form.divisor()));
-          addStep(Double.doubleToRawLongBits(form.addend()));
-        }
+    for (int column = 0; column < features.length; column++) {
+      LinearForm form = linearForms[column];
+      if (form != null) {
+        ValueType type = source.getType(form.column());
+        int argument =
+            source.getSlotOffset(form.column()) | source.getNullBitOffset(form.column()) << 16;
+        boolean isFloat = type == ValueType.FLOAT32 || type == ValueType.FLOAT64;
+        addStep(
+            encodeResultStep(column, argument)
+                | (isFloat ? 0 : ViewProjector.INTEGER_INPUT_FLAG)
+                | (type.getFixedWidth() == Long.BYTES ? ViewProjector.WIDE_INPUT_FLAG : 0));
+        addStep(Double.doubleToRawLongBits(form.factor()));
+        addStep(Double.doubleToRawLongBits(form.divisor()));
+        addStep(Double.doubleToRawLongBits(form.addend()));
       }
     }
   }

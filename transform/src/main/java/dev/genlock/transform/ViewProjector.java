@@ -31,6 +31,10 @@ public final class ViewProjector {
   /** The scratch array holds the stack of an expression, then the positions of stored columns. */
   private static final int POSITIONS_INDEX = ViewTransform.MAX_READ_TIME_NODE_COUNT + 1;
 
+  // The flags of a linear form's step, which describe its source column.
+  static final long INTEGER_INPUT_FLAG = 1L << 62;
+  static final long WIDE_INPUT_FLAG = 1L << 63;
+
   /** Copies ranges of one stored row to the same offsets of an array. */
   public interface RangeLoader {
     void loadRange(int start, int end);
@@ -41,13 +45,13 @@ public final class ViewProjector {
 
   private final long[] steps;
   private final @Nullable AggregateSelection aggregateSelection;
-  private final int nullMovesEnd;
-  private final int slotMovesEnd;
-  private final int linearFormsEnd;
-  private final int expressionsEnd;
-  private final int columnIdsEnd;
-  private final int valuesEnd;
-  private final int inputRangesEnd;
+  private final char nullMovesEnd;
+  private final char slotMovesEnd;
+  private final char linearFormsEnd;
+  private final char expressionsEnd;
+  private final char columnIdsEnd;
+  private final char valuesEnd;
+  private final int inputRangesStart;
   private final int sourceTag;
   private final int tag;
   private final int fixedSize;
@@ -64,13 +68,13 @@ public final class ViewProjector {
       @Nullable AggregateSelection aggregateSelection) {
     this.aggregateSelection = aggregateSelection;
     this.steps = steps;
-    nullMovesEnd = sectionEnds[0];
-    slotMovesEnd = sectionEnds[1];
-    linearFormsEnd = sectionEnds[2];
-    expressionsEnd = sectionEnds[3];
-    columnIdsEnd = sectionEnds[4];
-    valuesEnd = sectionEnds[5];
-    inputRangesEnd = sectionEnds[6];
+    nullMovesEnd = (char) sectionEnds[0];
+    slotMovesEnd = (char) sectionEnds[1];
+    linearFormsEnd = (char) sectionEnds[2];
+    expressionsEnd = (char) sectionEnds[3];
+    columnIdsEnd = (char) sectionEnds[4];
+    valuesEnd = (char) sectionEnds[5];
+    inputRangesStart = sectionEnds[6];
     sourceTag = source.getTag();
     tag = selected.getTag();
     fixedSize = selected.getFixedSize();
@@ -80,6 +84,11 @@ public final class ViewProjector {
   /** Creates the array that one thread passes to {@link #project} of any projector. */
   public static long[] createScratch() {
     return new long[POSITIONS_INDEX + Names.MAX_FIELD_COUNT];
+  }
+
+  /** Unlike {@link #findAggregateSelection}, it is inlined before any aggregate has been read. */
+  public boolean hasAggregates() {
+    return aggregateSelection != null;
   }
 
   /** Returns null for a plain view. */
@@ -94,7 +103,7 @@ public final class ViewProjector {
 
   /** Loads only the bytes of a row that {@link #project} reads, to offset 0 of {@code row}. */
   public void loadInputs(RangeLoader loader, byte[] row, int length) {
-    for (int i = valuesEnd; i < inputRangesEnd; i++) {
+    for (int i = inputRangesStart; i < steps.length; i++) {
       loader.loadRange(getSlot(steps[i]), Math.min(getArgument(steps[i]), length));
       if (RowHeader.getTag(row, 0) != sourceTag || RowHeader.isTombstone(row, 0)) {
         return;
@@ -116,7 +125,8 @@ public final class ViewProjector {
 
   /** Loads the steps into the CPU cache. The result is meaningless, but the caller must use it. */
   public long prefetchSteps() {
-    return steps[0] + steps[steps.length / 2] + steps[steps.length - 1];
+    int last = inputRangesStart - 1;
+    return tag + valuesEnd + steps[last / 3] + steps[2 * last / 3] + steps[last];
   }
 
   /**
@@ -158,7 +168,7 @@ public final class ViewProjector {
         : copyValues(row, offset, output, outputOffset, scratch);
   }
 
-  /** Each move writes 8 bytes. Later moves and steps replace those beyond its own columns. */
+  /** Later moves and steps replace the bytes that a move writes outside its own columns. */
   private void copyColumns(byte[] row, int offset, byte[] output, int outputOffset) {
     long[] moves = steps;
     long nullBits = 0;
@@ -175,40 +185,72 @@ public final class ViewProjector {
           nullBits);
     }
     for (; i < slotMovesEnd; i++) {
-      LittleEndian.putLong(
-          output,
-          outputOffset + getSlot(moves[i]),
-          LittleEndian.getLong(row, offset + getArgument(moves[i])));
+      long move = moves[i];
+      int source = offset + getSourceSlot(move);
+      int length = getArgument(move);
+      if (length <= Long.BYTES) {
+        LittleEndian.putLong(
+            output, outputOffset + getSlot(move), LittleEndian.getLong(row, source));
+      } else {
+        System.arraycopy(row, source, output, outputOffset + getSlot(move), length);
+      }
     }
   }
 
-  /** The null moves have already copied each form's null bit from its column. */
+  /**
+   * The null moves have already copied each form's null bit from its column. Masks select between
+   * the two widths, because a branch on them would be mispredicted in most rows.
+   */
   private void computeLinearForms(byte[] row, int offset, byte[] output, int outputOffset) {
     long[] forms = steps;
     for (int i = slotMovesEnd; i < linearFormsEnd; i += ProjectorCompiler.LINEAR_FORM_LENGTH) {
       long step = forms[i];
-      long input = forms[i + 1];
-      long bits = LittleEndian.getLong(row, offset + getArgument(step));
-      double value =
-          switch ((int) input) {
-            case PrimitiveMachine.LOAD_FLOAT32 -> Float.intBitsToFloat((int) bits);
-            case PrimitiveMachine.LOAD_64 -> Double.longBitsToDouble(bits);
-            case PrimitiveMachine.LOAD_INT32 -> (int) bits;
-            default -> (double) bits;
-          };
-      double result =
-          value * Double.longBitsToDouble(forms[i + 2]) / Double.longBitsToDouble(forms[i + 3])
-              + Double.longBitsToDouble(forms[i + 4]);
-      int presenceMask = PrimitiveMachine.getNullBit(row, offset, getArgument(input)) - 1;
-      int index = outputOffset + getSlot(step);
-      if (getWidth(step) == Long.BYTES) {
-        LittleEndian.putLong(output, index, Double.doubleToLongBits(result) & presenceMask);
-      } else if (Float.isInfinite((float) result) && Double.isFinite(result) && presenceMask != 0) {
-        putSlot(step, PrimitiveMachine.STATUS_ERROR, 0, output, outputOffset);
+      long bits = LittleEndian.getLong(row, offset + (getArgument(step) & 0xFFFF));
+      double value;
+      if ((step & INTEGER_INPUT_FLAG) == 0) {
+        long widened = Double.doubleToRawLongBits(Float.intBitsToFloat((int) bits));
+        long wideMask = (step & WIDE_INPUT_FLAG) >> (Long.SIZE - 1);
+        value = Double.longBitsToDouble(selectBits(wideMask, bits, widened));
       } else {
-        LittleEndian.putInt(output, index, Float.floatToIntBits((float) result) & presenceMask);
+        value = (double) ((step & WIDE_INPUT_FLAG) != 0 ? bits : (int) bits);
+      }
+      double result =
+          value * Double.longBitsToDouble(forms[i + 1]) / Double.longBitsToDouble(forms[i + 2])
+              + Double.longBitsToDouble(forms[i + 3]);
+      int nullBit = PrimitiveMachine.getNullBit(row, offset, (int) (step >>> 48) & 0x3FFF);
+      if (Math.abs(result) <= Float.MAX_VALUE) {
+        int width = getWidth(step);
+        long narrow = Float.floatToRawIntBits((float) result);
+        long slot =
+            selectBits(-(width >>> 3), Double.doubleToRawLongBits(result), narrow) & (nullBit - 1);
+        int index = outputOffset + getSlot(step);
+        LittleEndian.putInt(output, index, (int) slot);
+        LittleEndian.putInt(
+            output,
+            index + width - Integer.BYTES,
+            (int) (slot >>> (Byte.SIZE * (width - Integer.BYTES))));
+      } else {
+        putLargeResult(step, nullBit, result, output, outputOffset);
       }
     }
+  }
+
+  /** Writes a linear form's result that is NaN or may overflow a float32. */
+  private static void putLargeResult(
+      long step, int status, double result, byte[] output, int outputOffset) {
+    if (getWidth(step) == Long.BYTES) {
+      putSlot(step, status, Double.doubleToLongBits(result), output, outputOffset);
+    } else if (status == PrimitiveMachine.STATUS_PRESENT
+        && Float.isInfinite((float) result)
+        && Double.isFinite(result)) {
+      putSlot(step, PrimitiveMachine.STATUS_ERROR, 0, output, outputOffset);
+    } else {
+      putSlot(step, status, Float.floatToIntBits((float) result), output, outputOffset);
+    }
+  }
+
+  private static long selectBits(long mask, long bitsIfSet, long bitsIfClear) {
+    return bitsIfClear ^ ((bitsIfSet ^ bitsIfClear) & mask);
   }
 
   private boolean findStoredColumns(byte[] row, int offset, int length, long[] scratch) {
@@ -320,6 +362,15 @@ public final class ViewProjector {
   /** A step has a slot offset, a column and a width in the result, and an argument. */
   static long encodeStep(int slot, int column, int width, int argument) {
     return slot | (long) column << 16 | (long) width << 28 | (long) argument << Integer.SIZE;
+  }
+
+  /** A slot move has the offset of its source where other steps have a column and a width. */
+  static long encodeSlotMove(int slot, int sourceSlot, int length) {
+    return slot | (long) sourceSlot << 16 | (long) length << Integer.SIZE;
+  }
+
+  private static int getSourceSlot(long move) {
+    return (int) move >>> 16;
   }
 
   private static int getSlot(long step) {

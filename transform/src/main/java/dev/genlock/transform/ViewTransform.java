@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class ViewTransform {
   private final List<StoredColumn> storedColumns;
   private final @Nullable AggregateInputs aggregateInputs;
 
+  /** The projector of all features, compiled ahead of reads. Null for an aggregate view. */
+  private final @Nullable ViewProjector wholeProjector;
+
   private ViewTransform(ViewDefinition view, RowLayout sourceLayout, boolean hasRelease1Limits) {
     this.sourceLayout = sourceLayout;
     aggregateInputs = view.isAggregate() ? new AggregateInputs(view, Dialects.FIRST) : null;
@@ -63,6 +67,9 @@ public final class ViewTransform {
     }
     storedColumnsByFeature = new StoredColumn[programs.size()];
     storedColumns = createStoredColumns(view, outputs);
+    BitSet allOutputs = new BitSet();
+    allOutputs.set(0, programs.size());
+    wholeProjector = aggregateInputs == null ? compileProjector(allOutputs, null) : null;
   }
 
   private List<StoredColumn> createStoredColumns(
@@ -154,13 +161,21 @@ public final class ViewTransform {
    * @param features at least one, and only indexes of the view's features
    */
   public ViewProjector createProjector(BitSet features) {
-    BitSet outputs = aggregateInputs == null ? features : aggregateInputs.selectInputs(features);
+    if (aggregateInputs != null) {
+      return compileProjector(
+          aggregateInputs.selectInputs(features),
+          new ViewProjector.AggregateSelection(this, (BitSet) features.clone()));
+    }
+    return features.cardinality() == programs.size()
+        ? Objects.requireNonNull(wholeProjector)
+        : compileProjector(features, null);
+  }
+
+  private ViewProjector compileProjector(
+      BitSet outputs, ViewProjector.@Nullable AggregateSelection aggregateSelection) {
     return new ProjectorCompiler(
             sourceLayout, outputLayout, programs, storedColumnsByFeature, outputs)
-        .compile(
-            aggregateInputs == null
-                ? null
-                : new ViewProjector.AggregateSelection(this, (BitSet) features.clone()));
+        .compile(aggregateSelection);
   }
 
   /** Returns the indexes of the source columns that the feature at {@code featureIndex} reads. */

@@ -33,7 +33,6 @@ final class AggregateProjection {
   private final TreeMap<Integer, String> refusalsByLookup = new TreeMap<>();
   private @Nullable Lease lease;
   private long readMicros;
-  private boolean isUsed;
 
   AggregateProjection(EventLoop loop, ReadPlanner planner) {
     this.loop = loop;
@@ -52,39 +51,33 @@ final class AggregateProjection {
   /** Prefetches the large keys among the lookups in a range whose records have been found. */
   void prefetchLargeKeys(byte[] request, int firstLookup, int lookupEnd) {
     for (int lookup = firstLookup; lookup < lookupEnd; lookup++) {
-      if (planner.projectors[lookup].findAggregateSelection() != null) {
-        int keyOffset = planner.keyOffsets[lookup];
+      if (planner.getProjector(lookup).hasAggregates()) {
+        int keyOffset = planner.getKeyOffset(lookup);
         int keyLength = LittleEndian.getUnsignedShort(request, keyOffset - Short.BYTES);
         prefetcher.addLookup(
             planner.lookups,
             lookup,
             planner.lookups.findRow(lookup, request, keyOffset, keyLength),
-            planner.shardStates[lookup].getLargeKeys());
+            planner.getShardState(lookup).getLargeKeys());
       }
     }
     prefetcher.flushReads();
-  }
-
-  /** Returns whether this loop has read an aggregate, so that plain views pay for no prefetch. */
-  boolean isUsed() {
-    return isUsed;
   }
 
   /** Returns the reader that holds the lookup's row, or null if the read must be retried. */
   @Nullable ViewReader readRow(byte[] request, int lookup, int recordLength) {
     Lease batchLease = Objects.requireNonNull(lease);
     if (readMicros == NO_TIME) {
-      isUsed = true;
       readMicros = batchLease.getClusterTimeMicros(loop.getNanoTime());
     }
     AggregateSelection selection =
-        Objects.requireNonNull(planner.projectors[lookup].findAggregateSelection());
+        Objects.requireNonNull(planner.getProjector(lookup).findAggregateSelection());
     Watermark watermark = batchLease.watermarks().find(planner.lookups.getDataVersionId(lookup));
     if (watermark == null) {
       refusalsByLookup.put(lookup, "the node has no watermark for the data version that it serves");
       return null;
     }
-    ShardState shard = planner.shardStates[lookup];
+    ShardState shard = planner.getShardState(lookup);
     if (readMicros < shard.getTimeMicros() - FENCE_MICROS) {
       watermark =
           excludeExpiredEvents(watermark, getView(selection).source(), shard.getTimeMicros());
@@ -121,7 +114,7 @@ final class AggregateProjection {
   }
 
   private String describeLargeKey(ViewDefinition view, byte[] request, int lookup) {
-    int keyOffset = planner.keyOffsets[lookup];
+    int keyOffset = planner.getKeyOffset(lookup);
     int keyLength = LittleEndian.getUnsignedShort(request, keyOffset - Short.BYTES);
     return ("key %s of view %s has more than %d events in its windows, which is the limit without a summary, and"
             + " its summary is being built or repaired; retry, and give the store nodes more heap if this persists")

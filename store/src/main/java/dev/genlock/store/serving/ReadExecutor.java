@@ -166,7 +166,7 @@ final class ReadExecutor {
         if (lookup >= touchedEnd) {
           touchedEnd = Math.min(lookup + LookupBatch.WINDOW_SIZE, planner.lookupCount);
           planner.lookups.findRecords(lookup, touchedEnd);
-          if (aggregates.isUsed()) {
+          if (planner.hasAggregates) {
             aggregates.prefetchLargeKeys(buffer, lookup, touchedEnd);
           }
         }
@@ -200,7 +200,7 @@ final class ReadExecutor {
       if (position == end) {
         end += ReadFrames.DATA_VERSION_BYTES;
         reserveOutput(end);
-        LittleEndian.putInt(output, position, planner.sourceIds[lookup]);
+        LittleEndian.putInt(output, position, planner.getSourceId(lookup));
         LittleEndian.putInt(output, position + Integer.BYTES, versionId);
       }
     }
@@ -217,18 +217,19 @@ final class ReadExecutor {
       hasSkippedRow = true;
       return ReadFrames.PENDING_ROW_LENGTH;
     }
-    int keyOffset = planner.keyOffsets[lookup];
+    int keyOffset = planner.getKeyOffset(lookup);
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
-    int rowLength = planner.lookups.findRow(lookup, buffer, keyOffset, keyLength);
-    if (planner.projectors[lookup].findAggregateSelection() != null) {
-      return copyAggregates(buffer, lookup, rowLength, outputOffset);
-    } else if (rowLength < 0) {
+    ViewProjector projector = planner.getProjector(lookup);
+    if (projector.hasAggregates()) {
+      int recordLength = planner.lookups.findRow(lookup, buffer, keyOffset, keyLength);
+      return copyAggregates(buffer, lookup, recordLength, outputOffset);
+    }
+    int rowLength = projection.loadRow(lookup, buffer, keyOffset, keyLength);
+    if (rowLength < 0) {
       return 0;
     }
     while (true) {
-      int length =
-          projection.projectRow(
-              lookup, rowLength, planner.projectors[lookup], output, outputOffset);
+      int length = projection.projectRow(lookup, rowLength, projector, output, outputOffset);
       if (length != ViewProjector.OUTPUT_FULL) {
         return length;
       }

@@ -12,6 +12,7 @@ import dev.genlock.store.state.ReadSchedule;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.Table;
+import dev.genlock.store.table.TableDirectory;
 import dev.genlock.transform.ViewProjector;
 import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a batch of read requests, which share a view and a buffer, into a flat list of lookups.
- * Each stage follows one reference per lookup of the whole batch, so that their cache misses
- * overlap.
+ * Each stage follows one reference per key or view of the whole batch, so that their cache misses
+ * overlap. A lookup is a pair of a key and a view, and what the lookups of either share is done
+ * once.
  */
 final class ReadPlanner {
   static final int MAX_REQUEST_COUNT = 32;
@@ -39,23 +41,38 @@ final class ReadPlanner {
   final int[] requestIds = new int[MAX_REQUEST_COUNT];
   final @Nullable ServingRoute[] routes = new ServingRoute[MAX_REQUEST_COUNT];
   final ReadExecutor.ReplySink[] sinks = new ReadExecutor.ReplySink[MAX_REQUEST_COUNT];
+  private final int[] keyEnds = new int[MAX_REQUEST_COUNT];
   final int[] lookupEnds = new int[MAX_REQUEST_COUNT];
   final boolean[] isDiagnostic = new boolean[MAX_REQUEST_COUNT];
   final boolean[] listsDataVersions = new boolean[MAX_REQUEST_COUNT];
   private final boolean[] skipsPending = new boolean[MAX_REQUEST_COUNT];
   int requestCount;
 
-  // Their lookups. A key's length precedes it in the request.
-  final LookupBatch lookups = new LookupBatch();
-  boolean[] skipped = new boolean[0];
-  private long[] hashes = new long[0];
-  int[] keyOffsets = new int[0];
-  ShardState[] shardStates = new ShardState[0];
-  ViewProjector[] projectors = new ViewProjector[0];
-  int[] sourceIds = new int[0];
+  // The views of their groups.
+  private ViewProjector[] projectors = new ViewProjector[0];
+  private int[] sourceIds = new int[0];
   private int[] viewIds = new int[0];
   private long[] backfillEpochs = new long[0];
+  private int viewCount;
+
+  // Their keys, each with the range of its group's views. A key's length precedes it in the
+  // request.
+  private ShardState[] shardStates = new ShardState[0];
+  private long[] hashes = new long[0];
+  private int[] keyOffsets = new int[0];
+  private int[] viewStarts = new int[0];
+  private int[] viewEnds = new int[0];
+  private int keyCount;
+
+  // Their lookups, which prefetchTables lists.
+  final LookupBatch lookups = new LookupBatch();
+  boolean[] skipped = new boolean[0];
+  private int[] keyIndexes = new int[0];
+  private int[] viewIndexes = new int[0];
   int lookupCount;
+
+  /** Whether some view of the batch has aggregates, from {@link #prefetchTables} on. */
+  boolean hasAggregates;
 
   private final ProjectorCache projectorCache = new ProjectorCache();
   private final List<ShardState> blockedShards = new ArrayList<>();
@@ -95,16 +112,52 @@ final class ReadPlanner {
     return blockedShards;
   }
 
+  ViewProjector getProjector(int lookup) {
+    return projectors[viewIndexes[lookup]];
+  }
+
+  int getSourceId(int lookup) {
+    return sourceIds[viewIndexes[lookup]];
+  }
+
+  ShardState getShardState(int lookup) {
+    return shardStates[keyIndexes[lookup]];
+  }
+
+  int getKeyOffset(int lookup) {
+    return keyOffsets[keyIndexes[lookup]];
+  }
+
   void clear() {
     requestCount = 0;
+    viewCount = 0;
+    keyCount = 0;
     lookupCount = 0;
   }
 
-  /** The first stage for a batch of one request, which waits for all of its rows. */
+  /** Loads into the CPU cache the routes of the requests at the first {@code count} offsets. */
+  void prefetchRoutes(ServingView view, byte[] buffer, int[] offsets, int count) {
+    for (int i = 0; i < count; i++) {
+      routes[i] = findRoute(view, buffer, offsets[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      ServingRoute route = routes[i];
+      sum += route == null ? 0 : route.prefetchViews();
+    }
+    loadSum = sum;
+  }
+
+  private static @Nullable ServingRoute findRoute(ServingView view, byte[] buffer, int offset) {
+    return view.findRoute(LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_ROUTE_OFFSET));
+  }
+
+  /** The first two stages for a batch of one request, which waits for all of its rows. */
   Plan addWaitingRequest(
       ServingView view, Principal principal, ReadExecutor.ReplySink sink, byte[] request) {
     Plan plan = addRequest(view, principal, sink, request, 0, request.length);
     skipsPending[0] = false;
+    prefetchTables();
     return plan;
   }
 
@@ -116,14 +169,15 @@ final class ReadPlanner {
       byte[] buffer,
       int offset,
       int length) {
-    ServingRoute route =
-        view.findRoute(LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_ROUTE_OFFSET));
+    ServingRoute route = findRoute(view, buffer, offset);
     if (route == null) {
       return Plan.ROUTE_UNKNOWN;
     }
     if (!route.isReadableBy(principal)) {
       return Plan.FORBIDDEN;
     }
+    int firstView = viewCount;
+    int firstKey = keyCount;
     int firstLookup = lookupCount;
     Plan plan =
         planGroups(
@@ -134,6 +188,8 @@ final class ReadPlanner {
             offset + ReadFrames.REQUEST_HEADER_BYTES,
             offset + length);
     if (plan != Plan.PLANNED) {
+      viewCount = firstView;
+      keyCount = firstKey;
       lookupCount = firstLookup;
       return plan;
     }
@@ -144,21 +200,34 @@ final class ReadPlanner {
     isDiagnostic[requestCount] = (flags & ReadFrames.FLAG_DIAGNOSTIC) != 0;
     skipsPending[requestCount] = (flags & ReadFrames.FLAG_SKIP_PENDING) != 0;
     listsDataVersions[requestCount] = (flags & ReadFrames.FLAG_DATA_VERSIONS) != 0;
+    keyEnds[requestCount] = keyCount;
     lookupEnds[requestCount++] = lookupCount;
     return plan;
   }
 
   /**
-   * An optional second stage, which loads the tables' descriptions and the projectors into the CPU
-   * cache.
+   * The second stage, which loads the tables' descriptions and the projectors into the CPU cache.
    */
   void prefetchTables() {
     long sum = 0;
-    for (int i = 0; i < lookupCount; i++) {
-      sum += shardStates[i].getCompleteViews().prefetchEntry(viewIds[i]);
+    boolean foundAggregates = false;
+    ViewProjector[] planned = projectors;
+    for (int view = 0; view < viewCount; view++) {
+      foundAggregates |= planned[view].hasAggregates();
     }
-    for (int i = 0; i < lookupCount; i++) {
-      sum += projectors[i].prefetchSteps();
+    for (int view = 0; view < viewCount; view++) {
+      sum += planned[view].prefetchSteps();
+    }
+    hasAggregates = foundAggregates;
+    reserveLookups();
+    int lookup = 0;
+    for (int key = 0; key < keyCount; key++) {
+      TableDirectory tables = shardStates[key].getCompleteViews();
+      for (int view = viewStarts[key], end = viewEnds[key]; view < end; view++) {
+        keyIndexes[lookup] = key;
+        viewIndexes[lookup++] = view;
+        sum += tables.prefetchEntry(viewIds[view]);
+      }
     }
     loadSum = sum;
   }
@@ -170,30 +239,31 @@ final class ReadPlanner {
    * @param isCaughtUp holds for the shards whose pending rows the request may read
    */
   Plan checkRequest(int requestIndex, Predicate<ShardState> isCaughtUp) {
-    boolean skips = skipsPending[requestIndex];
-    boolean lacksView = false;
-    boolean listsVersions = listsDataVersions[requestIndex];
-    blockedShards.clear();
+    int firstLookup = requestIndex == 0 ? 0 : lookupEnds[requestIndex - 1];
+    if (!blockedShards.isEmpty()) {
+      blockedShards.clear();
+    }
     delayCheck.reset();
-    for (int i = requestIndex == 0 ? 0 : lookupEnds[requestIndex - 1];
-        i < lookupEnds[requestIndex];
-        i++) {
-      ShardState shard = shardStates[i];
-      PendingKeys pending = shard.getPendingKeys();
-      boolean isPending = pending.contains(sourceIds[i], hashes[i]) && !isCaughtUp.test(shard);
-      ReadSchedule schedule = shard.getReadSchedule();
-      boolean isHeld =
-          schedule != null
-              && delayCheck.holdsRow(schedule, shard, sourceIds[i], hashes[i], isCaughtUp);
-      skipped[i] = isPending;
-      lookups.setLoadsDataVersions(listsVersions || projectors[i].findAggregateSelection() != null);
-      boolean isComplete =
-          lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i]);
-      lacksView |= !isComplete;
-      if (!isComplete || isHeld || (isPending && (!skips || pending.holdsReads()))) {
-        blockedShards.add(shard);
+    int lookup = firstLookup;
+    for (int key = requestIndex == 0 ? 0 : keyEnds[requestIndex - 1];
+        key < keyEnds[requestIndex];
+        key++) {
+      ShardState shard = shardStates[key];
+      if (shard.getPendingKeys().mayContain(hashes[key]) || shard.getReadSchedule() != null) {
+        checkRows(key, lookup, skipsPending[requestIndex], isCaughtUp);
       }
-      if (isPending) {
+      lookup += viewEnds[key] - viewStarts[key];
+    }
+    boolean lacksView = false;
+    lookups.setLoadsDataVersions(hasAggregates || listsDataVersions[requestIndex]);
+    for (int i = firstLookup; i < lookup; i++) {
+      int key = keyIndexes[i];
+      int view = viewIndexes[i];
+      TableDirectory tables = shardStates[key].getCompleteViews();
+      if (!lookups.setLookup(i, tables, viewIds[view], backfillEpochs[view], hashes[key])) {
+        lacksView = true;
+        blockedShards.add(shardStates[key]);
+      } else if (skipped[i]) {
         lookups.clearLookup(i);
       }
     }
@@ -207,6 +277,25 @@ final class ReadPlanner {
     ServingRoute route = Objects.requireNonNull(routes[requestIndex]);
     routes[requestIndex] = null;
     return lacksView && route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.BLOCKED;
+  }
+
+  /** Marks the pending rows of a key as skipped, and adds its shard if one blocks the request. */
+  private void checkRows(
+      int key, int firstLookup, boolean skips, Predicate<ShardState> isCaughtUp) {
+    ShardState shard = shardStates[key];
+    PendingKeys pending = shard.getPendingKeys();
+    ReadSchedule schedule = shard.getReadSchedule();
+    for (int view = viewStarts[key], lookup = firstLookup; view < viewEnds[key]; view++) {
+      int sourceId = sourceIds[view];
+      boolean isPending = pending.contains(sourceId, hashes[key]) && !isCaughtUp.test(shard);
+      boolean isHeld =
+          schedule != null
+              && delayCheck.holdsRow(schedule, shard, sourceId, hashes[key], isCaughtUp);
+      skipped[lookup++] = isPending;
+      if (isHeld || (isPending && (!skips || pending.holdsReads()))) {
+        blockedShards.add(shard);
+      }
+    }
   }
 
   private Plan planGroups(
@@ -223,20 +312,21 @@ final class ReadPlanner {
       if (end - position < 6) {
         return Plan.MALFORMED;
       }
-      int viewCount = LittleEndian.getUnsignedShort(buffer, position);
-      int keyCount = LittleEndian.getUnsignedShort(buffer, position + 2);
-      if (viewCount == 0 || keyCount == 0) {
+      int groupViewCount = LittleEndian.getUnsignedShort(buffer, position);
+      int groupKeyCount = LittleEndian.getUnsignedShort(buffer, position + 2);
+      if (groupViewCount == 0 || groupKeyCount == 0) {
         return Plan.MALFORMED;
       }
-      if (lookupCount + (long) viewCount * keyCount > lookupLimit) {
+      if (lookupCount + (long) groupViewCount * groupKeyCount > lookupLimit) {
         return Plan.TOO_LARGE;
       }
-      reserveLookups(lookupCount + viewCount * keyCount);
+      lookupCount += groupViewCount * groupKeyCount;
+      reserveViews(viewCount + groupViewCount);
+      reserveKeys(keyCount + groupKeyCount);
       position += 4;
       int keyspaceId = -1;
-      // The views are planned in the lookups of the first key.
-      int firstLookup = lookupCount;
-      for (int i = 0; i < viewCount; i++) {
+      int firstView = viewCount;
+      for (int i = 0; i < groupViewCount; i++) {
         int maskOffset = position + 2;
         if (maskOffset > end) {
           return Plan.MALFORMED;
@@ -253,13 +343,13 @@ final class ReadPlanner {
           return Plan.FORBIDDEN;
         }
         keyspaceId = route.getKeyspaceId(viewIndex);
-        Plan plan = planView(firstLookup + i, route, viewIndex, buffer, maskOffset, wordCount);
+        Plan plan = addView(route, viewIndex, buffer, maskOffset, wordCount);
         if (plan != Plan.PLANNED) {
           return plan;
         }
       }
       @Nullable ShardState[] shards = view.getShards(keyspaceId);
-      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      for (int i = 0; i < groupKeyCount; i++) {
         int keyOffset = position + 2;
         if (keyOffset > end) {
           return Plan.MALFORMED;
@@ -277,57 +367,76 @@ final class ReadPlanner {
         if (--keysUntilSample < 0) {
           keysUntilSample = KEYS_PER_SAMPLE - 1;
           shard.addReadKeyCount(KEYS_PER_SAMPLE);
-          shard.getReadSamples().addRead(sourceIds[firstLookup + sampleCount % viewCount], hash);
+          shard.getReadSamples().addRead(sourceIds[firstView + sampleCount % groupViewCount], hash);
           sampleCount = (sampleCount + 1) & Integer.MAX_VALUE;
         }
-        for (int planned = firstLookup; planned < firstLookup + viewCount; planned++) {
-          if (keyIndex > 0) {
-            projectors[lookupCount] = projectors[planned];
-            sourceIds[lookupCount] = sourceIds[planned];
-            viewIds[lookupCount] = viewIds[planned];
-            backfillEpochs[lookupCount] = backfillEpochs[planned];
-          }
-          shardStates[lookupCount] = shard;
-          hashes[lookupCount] = hash;
-          keyOffsets[lookupCount++] = keyOffset;
+        int key = keyCount++;
+        shardStates[key] = shard;
+        hashes[key] = hash;
+        keyOffsets[key] = keyOffset;
+        viewStarts[key] = firstView;
+        viewEnds[key] = viewCount;
+      }
+    }
+    return Plan.PLANNED;
+  }
+
+  private Plan addView(
+      ServingRoute route, int viewIndex, byte[] buffer, int maskOffset, int wordCount) {
+    int viewId = route.getViewId(viewIndex);
+    long mask = wordCount == 1 ? LittleEndian.getLong(buffer, maskOffset) : 0;
+    boolean hasShortMask = wordCount == 0 || mask != 0;
+    ViewProjector projector = hasShortMask ? route.findProjector(viewIndex, mask) : null;
+    if (projector == null) {
+      projector = projectorCache.findProjector(viewId, buffer, maskOffset, wordCount);
+      if (projector == null) {
+        ViewTransform transform = route.transforms.apply(viewId);
+        if (transform == null) {
+          return route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.NOT_COMPILED;
+        }
+        projector = projectorCache.addProjector(viewId, transform, buffer, maskOffset, wordCount);
+        if (projector == null || --remainingProjectorCount < 0) {
+          return Plan.MALFORMED;
         }
       }
+      if (hasShortMask) {
+        route.offerProjector(viewIndex, mask, projector);
+      }
     }
+    int view = viewCount++;
+    projectors[view] = projector;
+    sourceIds[view] = route.getSourceId(viewIndex);
+    viewIds[view] = viewId;
+    backfillEpochs[view] = route.getBackfillEpoch(viewIndex);
     return Plan.PLANNED;
   }
 
-  private Plan planView(
-      int lookup, ServingRoute route, int viewIndex, byte[] buffer, int maskOffset, int wordCount) {
-    int viewId = route.getViewId(viewIndex);
-    ViewProjector projector = projectorCache.findProjector(viewId, buffer, maskOffset, wordCount);
-    if (projector == null) {
-      ViewTransform transform = route.transforms.apply(viewId);
-      if (transform == null) {
-        return route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.NOT_COMPILED;
-      }
-      projector = projectorCache.addProjector(viewId, transform, buffer, maskOffset, wordCount);
-      if (projector == null || --remainingProjectorCount < 0) {
-        return Plan.MALFORMED;
-      }
-    }
-    projectors[lookup] = projector;
-    sourceIds[lookup] = route.getSourceId(viewIndex);
-    viewIds[lookup] = viewId;
-    backfillEpochs[lookup] = route.getBackfillEpoch(viewIndex);
-    return Plan.PLANNED;
-  }
-
-  private void reserveLookups(int count) {
-    if (count > hashes.length) {
-      lookups.reserveLookups(2 * count);
-      skipped = Arrays.copyOf(skipped, 2 * count);
-      hashes = Arrays.copyOf(hashes, 2 * count);
-      keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
-      shardStates = Arrays.copyOf(shardStates, 2 * count);
+  private void reserveViews(int count) {
+    if (count > viewIds.length) {
       projectors = Arrays.copyOf(projectors, 2 * count);
       sourceIds = Arrays.copyOf(sourceIds, 2 * count);
       viewIds = Arrays.copyOf(viewIds, 2 * count);
       backfillEpochs = Arrays.copyOf(backfillEpochs, 2 * count);
     }
+  }
+
+  private void reserveKeys(int count) {
+    if (count > hashes.length) {
+      shardStates = Arrays.copyOf(shardStates, 2 * count);
+      hashes = Arrays.copyOf(hashes, 2 * count);
+      keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
+      viewStarts = Arrays.copyOf(viewStarts, 2 * count);
+      viewEnds = Arrays.copyOf(viewEnds, 2 * count);
+    }
+  }
+
+  private void reserveLookups() {
+    if (lookupCount > skipped.length) {
+      lookups.reserveLookups(2 * lookupCount);
+      skipped = new boolean[2 * lookupCount];
+      keyIndexes = new int[2 * lookupCount];
+      viewIndexes = new int[2 * lookupCount];
+    }
+    Arrays.fill(skipped, 0, lookupCount, false);
   }
 }

@@ -64,6 +64,7 @@ final class ReadQueue {
   private void answerRequests(byte[] frames) {
     ServingView view = currentView.get();
     try {
+      executor.planner.prefetchRoutes(view, frames, offsets, requestCount);
       for (int next = 0; next < requestCount; ) {
         next = answerBatch(view, frames, next);
       }

@@ -5,9 +5,6 @@ import dev.genlock.transform.ViewProjector;
 
 /** Applies projectors to the rows that a {@link LookupBatch} finds. One thread uses it. */
 public final class RowProjection {
-  /** Of a longer row, only the parts that the projector reads are copied from the table. */
-  private static final int MAX_WHOLE_ROW_BYTES = 256;
-
   private static final int INITIAL_ROW_BYTES = 4 << 10;
   private static final int MAX_RETAINED_ROW_BYTES = 2 << 20;
 
@@ -21,15 +18,18 @@ public final class RowProjection {
     this.lookups = lookups;
   }
 
+  /** As {@link LookupBatch#findRow}. It must precede {@link #projectRow} directly. */
+  public int loadRow(int lookup, byte[] key, int keyOffset, int keyLength) {
+    return lookups.findAndCopyRow(lookup, key, keyOffset, keyLength, row);
+  }
+
   /**
-   * As {@link ViewProjector#project}, for a lookup whose {@link LookupBatch#findRow} returned
-   * {@code rowLength}.
+   * As {@link ViewProjector#project}, for a lookup whose {@link #loadRow} returned {@code
+   * rowLength}. Of a long row, only the parts that the projector reads are copied from the table.
    */
   public int projectRow(
       int lookup, int rowLength, ViewProjector projector, byte[] output, int outputOffset) {
-    if (rowLength <= MAX_WHOLE_ROW_BYTES) {
-      lookups.copyRange(lookup, 0, rowLength, row);
-    } else {
+    if (rowLength > LookupBatch.MAX_SHORT_ROW_BYTES) {
       if (rowLength + ViewProjector.PADDING > row.length) {
         row = new byte[rowLength + rowLength / 2];
       }

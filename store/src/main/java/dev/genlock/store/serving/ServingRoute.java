@@ -3,7 +3,10 @@ package dev.genlock.store.serving;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
+import dev.genlock.transform.ViewProjector;
 import dev.genlock.transform.ViewTransform;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,8 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class ServingRoute {
   private static final int VIEW_LENGTH = 4;
 
-  /** The fields of each {@link View}, in one array to save cache misses. */
+  private static final int MASK_INDEX = 3;
+  private static final VarHandle PROJECTORS =
+      MethodHandles.arrayElementVarHandle(ViewProjector[].class);
+
+  /**
+   * The fields of each {@link View} and the mask of its projector, in one array to save cache
+   * misses.
+   */
   private final long[] views;
+
+  /** For each view, the projector of the first mask that was read. Each element is set once. */
+  private final @Nullable ViewProjector[] projectors;
 
   /** Returns the transform of a view id, or null until it is compiled. Thread-safe. */
   final IntFunction<@Nullable ViewTransform> transforms;
@@ -45,12 +58,13 @@ final class ServingRoute {
       Principal.@Nullable RouteRoles roles,
       AtomicLong lastReadMicros) {
     views = new long[VIEW_LENGTH * routeViews.size()];
+    projectors = new ViewProjector[routeViews.size()];
     int index = 0;
     for (View view : routeViews) {
-      views[index++] = view.viewId;
-      views[index++] = view.sourceId;
-      views[index++] = view.keyspaceId;
-      views[index++] = view.backfillEpoch;
+      views[index] = (long) view.viewId << Integer.SIZE | Integer.toUnsignedLong(view.sourceId);
+      views[index + 1] = view.keyspaceId;
+      views[index + 2] = view.backfillEpoch;
+      index += VIEW_LENGTH;
     }
     withheldFeatures =
         routeViews.stream().allMatch(view -> view.withheldFeatures.isEmpty())
@@ -66,6 +80,7 @@ final class ServingRoute {
   ServingRoute(ServingRoute route, Lease lastLease) {
     roles = route.roles;
     views = route.views;
+    projectors = route.projectors;
     withheldFeatures = route.withheldFeatures;
     transforms = route.transforms;
     lastReadMicros = route.lastReadMicros;
@@ -85,19 +100,53 @@ final class ServingRoute {
   }
 
   int getViewId(int viewIndex) {
-    return (int) views[VIEW_LENGTH * viewIndex];
+    return (int) (views[VIEW_LENGTH * viewIndex] >> Integer.SIZE);
   }
 
   int getSourceId(int viewIndex) {
-    return (int) views[VIEW_LENGTH * viewIndex + 1];
+    return (int) views[VIEW_LENGTH * viewIndex];
   }
 
   int getKeyspaceId(int viewIndex) {
-    return (int) views[VIEW_LENGTH * viewIndex + 2];
+    return (int) views[VIEW_LENGTH * viewIndex + 1];
   }
 
   long getBackfillEpoch(int viewIndex) {
-    return views[VIEW_LENGTH * viewIndex + 3];
+    return views[VIEW_LENGTH * viewIndex + 2];
+  }
+
+  /**
+   * Returns null unless the view's projector is that of {@code mask}, which is the only word of a
+   * request's mask, or 0 for all features. Thread-safe.
+   */
+  @Nullable ViewProjector findProjector(int viewIndex, long mask) {
+    ViewProjector projector = (ViewProjector) PROJECTORS.getAcquire(projectors, viewIndex);
+    return views[VIEW_LENGTH * viewIndex + MASK_INDEX] == mask ? projector : null;
+  }
+
+  /** Sets the view's projector, unless it has one. Thread-safe. */
+  void offerProjector(int viewIndex, long mask, ViewProjector projector) {
+    if (projectors[viewIndex] == null) {
+      synchronized (projectors) {
+        if (projectors[viewIndex] == null) {
+          views[VIEW_LENGTH * viewIndex + MASK_INDEX] = mask;
+          PROJECTORS.setRelease(projectors, viewIndex, projector);
+        }
+      }
+    }
+  }
+
+  /** Loads the route into the CPU cache. The result is meaningless, but the caller must use it. */
+  long prefetchViews() {
+    int last = views.length - 1;
+    return last < 0
+        ? 0
+        : views[last / 4]
+            + views[last / 2]
+            + views[last - last / 4]
+            + views[last]
+            + (projectors[projectors.length - 1] == null ? 0 : 1)
+            + lastReadMicros.getPlain();
   }
 
   boolean isReadableBy(Principal principal) {

@@ -2,6 +2,7 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.transport.EventLoop;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * keys do not count as pending yet, and their stored rows are read.
  */
 public final class PendingKeys {
-  public static final PendingKeys NONE = new PendingKeys(new long[1], null, List.of(), null);
+  public static final PendingKeys NONE =
+      new PendingKeys(new long[1], new long[1], null, List.of(), null);
 
   private final long[] slots;
+
+  /** Has the bit of each key's hash set, whatever its source. It has 32 to 64 bits for each row. */
+  private final long[] keyFilter;
+
   private final @Nullable BitSet switchedTableIds;
   private final List<LogEntry> entries;
 
@@ -27,6 +33,7 @@ public final class PendingKeys {
 
   private PendingKeys(
       long[] slots,
+      long[] keyFilter,
       @Nullable BitSet switchedTableIds,
       List<LogEntry> entries,
       @Nullable Hiding hiding) {
@@ -34,6 +41,7 @@ public final class PendingKeys {
     this.switchedTableIds = switchedTableIds;
     this.entries = entries;
     this.slots = slots;
+    this.keyFilter = keyFilter;
   }
 
   public static PendingKeys collect(List<LogEntry> entries) {
@@ -55,15 +63,19 @@ public final class PendingKeys {
       return NONE;
     }
     long[] slots = new long[Integer.highestOneBit(rowCount | 1) * 4];
+    long[] keyFilter = new long[slots.length / 4];
+    Arrays.fill(keyFilter, switchedTableIds == null ? 0 : -1);
     for (LogEntry entry : entries) {
       for (RowBlockReader rows = entry.readSourceRows(); rows.next(); ) {
         if (TableIds.isServed(rows.getTableId())) {
-          long element = combine(rows.getTableId(), rows.computeEntityKeyHash());
+          long keyHash = rows.computeEntityKeyHash();
+          keyFilter[getFilterIndex(keyFilter, keyHash)] |= 1L << keyHash;
+          long element = combine(rows.getTableId(), keyHash);
           slots[findSlot(slots, element)] = element;
         }
       }
     }
-    return new PendingKeys(slots, switchedTableIds, List.copyOf(entries), null);
+    return new PendingKeys(slots, keyFilter, switchedTableIds, List.copyOf(entries), null);
   }
 
   /**
@@ -75,7 +87,11 @@ public final class PendingKeys {
     return this == NONE
         ? NONE
         : new PendingKeys(
-            slots, switchedTableIds, List.of(), new Hiding(this, clock, endNanos, holdsReads));
+            slots,
+            keyFilter,
+            switchedTableIds,
+            List.of(),
+            new Hiding(this, clock, endNanos, holdsReads));
   }
 
   public PendingKeys withoutHiding() {
@@ -90,6 +106,15 @@ public final class PendingKeys {
   /** Returns the entries whose rows no reader of this set reads; none if it is hidden. */
   public List<LogEntry> getEntries() {
     return entries;
+  }
+
+  /** Returns false only if {@link #contains} is false for the key in every source. */
+  public boolean mayContain(long keyHash) {
+    return (keyFilter[getFilterIndex(keyFilter, keyHash)] & 1L << keyHash) != 0;
+  }
+
+  private static int getFilterIndex(long[] keyFilter, long keyHash) {
+    return ((int) keyHash >>> 6) & (keyFilter.length - 1);
   }
 
   /** Must be called after the read has arrived, because it may read the clock. */

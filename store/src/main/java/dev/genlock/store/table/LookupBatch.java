@@ -17,7 +17,12 @@ public final class LookupBatch {
   /** The most lookups of one {@link #findRecords} call. */
   public static final int WINDOW_SIZE = 256;
 
+  public static final int MAX_SHORT_ROW_BYTES = 256;
+
   private static final int CACHE_LINE_BYTES = 64;
+
+  /** The distance from the home slot within which most probes end. */
+  private static final int PROBED_BYTES = 5 * Long.BYTES;
 
   /** The root of each lookup's index, and after {@link #findRecords} its segment. */
   private long[] segments = new long[WINDOW_SIZE];
@@ -86,22 +91,42 @@ public final class LookupBatch {
 
   /** Finds the probable record of each lookup in the range, and loads it into the CPU cache. */
   public void findRecords(int start, int end) {
-    for (int i = start; i < end; i++) {
-      segments[i] = SlotIndex.findSegment(segments[i], positions[i]);
-    }
+    loadOffsets(findHomeSlots(segments, positions, records, offsets, start, end));
+    findCandidates(segments, positions, records, start, end);
+    loadRecords(start, end);
+  }
+
+  /**
+   * Sets the lookups' segments and home slots, and returns the number of {@code offsets} to load.
+   */
+  private static int findHomeSlots(
+      long[] segments, int[] positions, long[] homeOffsets, long[] offsets, int start, int end) {
     int offsetCount = 0;
     for (int i = start; i < end; i++) {
-      if (segments[i] != 0) {
-        int homeIndex = SlotIndex.getHomeIndex(segments[i], positions[i]);
-        offsets[offsetCount++] = SlotIndex.getSlotOffset(segments[i], homeIndex);
-        offsets[offsetCount++] = SlotIndex.getSlotOffset(segments[i], homeIndex + 2);
+      long segment = SlotIndex.findSegment(segments[i], positions[i]);
+      segments[i] = segment;
+      if (segment != 0) {
+        long home = SlotIndex.getSlotOffset(segment, SlotIndex.getHomeIndex(segment, positions[i]));
+        homeOffsets[i] = home;
+        offsets[offsetCount++] = home;
+        offsets[offsetCount++] = addWithinPage(home, PROBED_BYTES);
       }
     }
-    loadOffsets(offsetCount);
+    return offsetCount;
+  }
+
+  /** Replaces the home slots in {@code records}. */
+  private static void findCandidates(
+      long[] segments, int[] positions, long[] records, int start, int end) {
     for (int i = start; i < end; i++) {
-      records[i] = SlotIndex.findCandidate(segments[i], positions[i]);
+      long segment = segments[i];
+      records[i] = segment == 0 ? 0 : SlotIndex.findCandidate(segment, records[i], positions[i]);
     }
-    loadRecords(start, end);
+  }
+
+  /** The next page may be inaccessible. */
+  private static long addWithinPage(long offset, int byteCount) {
+    return Math.min(offset + byteCount, offset | (AddressSpace.PAGE_SIZE - 1));
   }
 
   /**
@@ -115,6 +140,24 @@ public final class LookupBatch {
       records[index] = record;
     }
     return record == 0 ? -1 : Records.getRowLength(Records.readHeader(record));
+  }
+
+  /**
+   * As {@link #findRow}, and also copies a row of at most {@link #MAX_SHORT_ROW_BYTES} to the start
+   * of {@code output}.
+   */
+  public int findAndCopyRow(int index, byte[] key, int keyOffset, int keyLength, byte[] output) {
+    long record = records[index];
+    if (record == 0) {
+      return -1;
+    }
+    long header = Records.readHeader(record);
+    if (!Records.hasKey(record, header, key, keyOffset, keyLength)) {
+      return findRow(index, key, keyOffset, keyLength) < 0
+          ? -1
+          : findAndCopyRow(index, key, keyOffset, keyLength, output);
+    }
+    return Records.copyShortRow(record, header, templates[index], MAX_SHORT_ROW_BYTES, output);
   }
 
   /**
@@ -149,19 +192,19 @@ public final class LookupBatch {
 
   /** Loads two lines of each record, and then, with its length in the cache, its last line. */
   private void loadRecords(int start, int end) {
+    long[] found = records;
+    long[] addresses = offsets;
     int offsetCount = 0;
     for (int i = start; i < end; i++) {
-      long record = records[i];
-      offsets[offsetCount] = record;
-      // The next page may be inaccessible.
-      offsets[offsetCount + 1] =
-          Math.min(record + CACHE_LINE_BYTES, record | (AddressSpace.PAGE_SIZE - 1));
+      long record = found[i];
+      addresses[offsetCount] = record;
+      addresses[offsetCount + 1] = addWithinPage(record, CACHE_LINE_BYTES);
       offsetCount += 2 * Long.signum(record);
     }
     loadOffsets(offsetCount);
     for (int i = 0; i < offsetCount / 2; i++) {
-      long record = offsets[2 * i];
-      offsets[i] = record + Records.getSize(Records.readHeader(record)) - 1;
+      long record = addresses[2 * i];
+      addresses[i] = record + Records.getSize(Records.readHeader(record)) - 1;
     }
     loadOffsets(offsetCount / 2);
   }

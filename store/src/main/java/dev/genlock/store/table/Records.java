@@ -250,6 +250,24 @@ final class Records {
     copyBytes(row + bodyStart, output, outputOffset + bodyStart, end - bodyStart);
   }
 
+  /** Returns the row's length, and copies it if that is at most {@code maxLength}. */
+  static int copyShortRow(long record, long header, long template, int maxLength, byte[] output) {
+    if (!isCompact(header)) {
+      int length = getRowLength(header);
+      if (length <= maxLength) {
+        copyRange(record, template, 0, length, output, 0);
+      }
+      return length;
+    }
+    int bodyOffset = getBodyOffset(header);
+    int bodyLength = ((int) header & MAX_COMPACT_SIZE) - bodyOffset;
+    if (RowHeader.SOURCE_HEADER_SIZE + bodyLength <= maxLength) {
+      copyRowHeader(record, header, template, output, 0);
+      copyBytes(record + bodyOffset, output, RowHeader.SOURCE_HEADER_SIZE, bodyLength);
+    }
+    return RowHeader.SOURCE_HEADER_SIZE + bodyLength;
+  }
+
   private static void copyRowHeader(
       long record, long header, long template, byte[] output, int outputOffset) {
     long body = record + getBodyOffset(header);
@@ -291,7 +309,10 @@ final class Records {
   }
 
   static boolean hasKey(long record, byte[] key, int keyOffset, int keyLength) {
-    long header = readHeader(record);
+    return hasKey(record, readHeader(record), key, keyOffset, keyLength);
+  }
+
+  static boolean hasKey(long record, long header, byte[] key, int keyOffset, int keyLength) {
     if (hasShortenedKey(header)) {
       return keyLength == Long.BYTES
           && readShortenedKey(record, header) == LittleEndian.getLong(key, keyOffset);

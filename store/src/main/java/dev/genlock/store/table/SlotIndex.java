@@ -128,13 +128,16 @@ final class SlotIndex {
     }
   }
 
-  /** Returns the first record at {@code position} without comparing keys, or 0. Any thread. */
-  static long findCandidate(long segment, int position) {
-    if (segment == 0) {
-      return 0;
-    }
-    for (int index = getHomeIndex(segment, position); ; index++) {
-      long slot = readSlot(segment, index);
+  /**
+   * Returns the first record at {@code position} without comparing keys, or 0. Any thread.
+   *
+   * @param homeOffset the offset of the position's home slot in {@code segment}, which is not 0
+   */
+  static long findCandidate(long segment, long homeOffset, int position) {
+    long start = segment >>> 16;
+    long end = start + 8L * getCapacity(segment);
+    for (long offset = homeOffset; ; offset = offset + 8 == end ? start : offset + 8) {
+      long slot = (long) SLOTS.getAcquire(MEMORY, offset);
       if (slot == 0 || (getPosition(slot) == position && slot != REMOVED)) {
         return getRecord(slot);
       }

@@ -17,6 +17,7 @@ import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestLoop;
 import dev.genlock.transform.TransformEvaluator;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -64,6 +65,25 @@ class FeatureSelectionTest {
             .isEqualTo(whole.getValue(evaluator.getOutput(), 0, feature));
       }
     }
+  }
+
+  @Test
+  void routeThatKeepsAProjectorStillFollowsEachMask() {
+    byte[] row = SAMPLE.rows.getFirst();
+    long[] masks = {0b001, 0b110, 0b001, 0b111};
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    for (long mask : masks) {
+      readRow(row, mask);
+      expected.writeBytes(getReplyRows());
+    }
+
+    assertThat(readRow(row, masks)).isEqualTo(ReadFrames.STATUS_OK);
+    assertThat(getReplyRows()).isEqualTo(expected.toByteArray());
+    assertThat(readRow(row, 1, 0)).isEqualTo(ErrorCode.INVALID_ARGUMENT.getWireNumber());
+  }
+
+  private byte[] getReplyRows() {
+    return Arrays.copyOfRange(reply, ReadFrames.REPLY_HEADER_BYTES, reply.length);
   }
 
   @Test
