@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
  * nodes. It uses only the command line, so it measures any release. Backups verify every row.
  *
  * <p>Arguments: the {@code genlock} command, a new directory, the row count, the number of replace
- * loads, which is at least 2, and any further options of {@code cluster up}.
+ * loads, which is at least 2, and any further options of {@code cluster up}. {@code
+ * -DskipRestore=true} omits the last step.
  */
 public final class DataVersionBenchmark {
   private static final int COLUMN_COUNT = 8;
@@ -76,11 +78,14 @@ public final class DataVersionBenchmark {
     timeStep("rollback", () -> runCommand("source", "rollback", "s@1"));
     printSettledDiskSize();
     killNodes(STORES);
-    timeStep("restart", this::startCluster);
+    timeStart("restart");
     killNodes(List.of("store-3"));
     deleteTree(cluster.resolve("store-3"));
-    timeStep("rebuild", this::startCluster);
+    timeStart("rebuild");
     Path backup = verifyRows(loadCount - 1);
+    if (Boolean.getBoolean("skipRestore")) {
+      return;
+    }
 
     runCommand("cluster", "down", "--data-dir", cluster);
     deleteTree(cluster);
@@ -154,22 +159,30 @@ public final class DataVersionBenchmark {
     return backup;
   }
 
-  /** Returns when every shard has all its replicas. */
-  private void startCluster() throws Exception {
+  private void timeStart(String name) throws Exception {
+    System.out.printf("%s: %.1f s%n", name, startCluster());
+  }
+
+  /** Returns the seconds until a status that shows all replicas of every shard was requested. */
+  private double startCluster() throws Exception {
+    Stopwatch stopwatch = new Stopwatch();
     runCommand(
         Stream.concat(
                 Stream.of("cluster", "up", "--registry-nodes", 1, "--data-dir", cluster),
                 clusterOptions.stream())
             .toArray());
-    waitUntil("\"under_replicated_count\":0,", "\"unavailable_count\":0,", "status");
+    while (true) {
+      double seconds = stopwatch.getSeconds();
+      if (printsTexts("\"under_replicated_count\":0,", "\"unavailable_count\":0,", "status")) {
+        return seconds;
+      }
+    }
   }
 
   /** Returns once the registry has noticed the loss. */
   private void killNodes(List<String> nodeIds) throws Exception {
     for (String nodeId : nodeIds) {
-      String processId =
-          Files.readString(cluster.resolve("run/" + nodeId + ".pid")).split("\\s")[0];
-      ProcessHandle.of(Long.parseLong(processId)).orElseThrow().destroyForcibly();
+      findProcess(nodeId).destroyForcibly();
     }
     Thread.sleep(5000);
   }
@@ -188,18 +201,37 @@ public final class DataVersionBenchmark {
   }
 
   private void waitUntil(String firstText, String secondText, String... command) throws Exception {
-    while (true) {
-      String output = runCommand(Stream.concat(Stream.of(command), Stream.of("--json")).toArray());
-      if (output.contains(firstText) && output.contains(secondText)) {
-        return;
-      }
+    while (!printsTexts(firstText, secondText, command)) {
+      Thread.sleep(100);
     }
   }
 
-  private static void timeStep(String name, Step step) throws Exception {
+  private boolean printsTexts(String firstText, String secondText, String... command)
+      throws Exception {
+    String output = runCommand(Stream.concat(Stream.of(command), Stream.of("--json")).toArray());
+    return output.contains(firstText) && output.contains(secondText);
+  }
+
+  private void timeStep(String name, Step step) throws Exception {
+    Duration startCpuTime = measureStoreCpuTime();
     Stopwatch stopwatch = new Stopwatch();
     step.run();
-    System.out.printf("%s: %.1f s%n", name, stopwatch.getSeconds());
+    System.out.printf(
+        "%s: %.1f s, %d s of store CPU%n",
+        name, stopwatch.getSeconds(), measureStoreCpuTime().minus(startCpuTime).toSeconds());
+  }
+
+  private Duration measureStoreCpuTime() throws IOException {
+    Duration total = Duration.ZERO;
+    for (String nodeId : STORES) {
+      total = total.plus(findProcess(nodeId).info().totalCpuDuration().orElseThrow());
+    }
+    return total;
+  }
+
+  private ProcessHandle findProcess(String nodeId) throws IOException {
+    String processId = Files.readString(cluster.resolve("run/" + nodeId + ".pid")).split("\\s")[0];
+    return ProcessHandle.of(Long.parseLong(processId)).orElseThrow();
   }
 
   private String runCommand(Object... arguments) throws IOException, InterruptedException {

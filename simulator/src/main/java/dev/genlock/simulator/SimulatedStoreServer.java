@@ -55,6 +55,7 @@ final class SimulatedStoreServer implements Server {
 
   private static final long REPORT_POLL_NANOS = 10_000_000;
   private static final int BALLAST_ROW_BYTES = 32 << 10;
+  private static final long MAX_WARMUP_NANOS = 200_000_000;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
   private static final long MAX_WORKER_NANOS = 20_000_000;
   static final long DEPARTURE_TIMEOUT_NANOS = 500_000_000;
@@ -186,6 +187,9 @@ final class SimulatedStoreServer implements Server {
                       onSaved.run();
                     });
               });
+          node.setWarmingUp(true);
+          loop.schedule(
+              loop.getRandom().nextLong(MAX_WARMUP_NANOS), () -> node.setWarmingUp(false));
           try {
             node.start();
           } catch (SimulatedDisk.CorruptionException _) {

@@ -173,6 +173,8 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
       options.add("-XX:SoftMaxHeapSize=" + SoftHeapLimit.MIN_BYTES / MIB + "m");
       // The heap that a load needed returns to the operating system soon after it.
       options.add("-XX:ZUncommitDelay=10");
+      // ZGC allocates its initial heap before any class loads, which takes 0.7 s per GiB.
+      options.add("-XX:InitialHeapSize=64m");
     } else if (options.contains(ZGC_OPTION)) {
       // ZGC otherwise spreads over the whole heap, and each first touch of a page is a fault.
       options.add("-XX:SoftMaxHeapSize=" + Math.max(GIB, getHeapBytes() / 3) / MIB + "m");

@@ -11,7 +11,7 @@ package dev.genlock.store.materialization;
  */
 final class BackfillPacer {
   /** Applying the rows of three replicas takes as long again. More would delay the writes. */
-  private static final double MAX_IDLE_SHARE = 0.4;
+  private static final double BACKFILL_IDLE_SHARE = 0.4;
 
   private static final long RAMP_NANOS = 10_000_000_000L;
 
@@ -28,6 +28,7 @@ final class BackfillPacer {
 
   private final double initialShare;
   private final double maxShare;
+  private final double maxIdleShare;
   private double idleShare;
   private long rampStartNanos;
   private long refillNanos;
@@ -35,10 +36,11 @@ final class BackfillPacer {
 
   /** Creates a pacer for backfills or sweeps, for which nobody is waiting with bad data. */
   BackfillPacer(long nowNanos) {
-    this(nowNanos, 1 / 32.0, 1 / 5.0);
+    this(nowNanos, 1 / 32.0, 1 / 5.0, BACKFILL_IDLE_SHARE);
   }
 
-  BackfillPacer(long nowNanos, double initialShare, double maxShare) {
+  BackfillPacer(long nowNanos, double initialShare, double maxShare, double maxIdleShare) {
+    this.maxIdleShare = maxIdleShare;
     this.initialShare = initialShare;
     this.maxShare = maxShare;
     rampStartNanos = nowNanos;
@@ -47,7 +49,7 @@ final class BackfillPacer {
 
   /** Raises the share while the node has processors that reads do not need. */
   void setSpareCpu(double spareCpu) {
-    idleShare = spareCpu * MAX_IDLE_SHARE;
+    idleShare = spareCpu * maxIdleShare;
   }
 
   /** Returns whether a page may be computed now. If one is, call {@link #endPage} after it. */

@@ -172,6 +172,7 @@ public final class Materializer {
   /** Starts the sweeps that are due, resumes work that waited for memory, and reports on it. */
   public void tick() {
     node.backfillPacer.setSpareCpu(links.getSpareCpu());
+    node.mergePacer.setSpareCpu(links.getSpareCpu());
     node.speedup = links.getSpeedup();
 
     long nowNanos = loop.getNanoTime();

@@ -35,7 +35,10 @@ final class NodeContext {
   final BackfillPacer backfillPacer;
   final BackfillPacer sweepPacer;
 
-  /** The largest share, for work that users wait for: a merge, or a backfill of a READY view. */
+  /**
+   * The largest share, for work that users wait for: a merge, or a backfill of a READY view. With
+   * spare CPU time it is as unlimited as a load.
+   */
   final BackfillPacer mergePacer;
 
   /** The costly tasks that have begun and not ended. Each holds a few MiB of rows. */
@@ -84,7 +87,7 @@ final class NodeContext {
     long nowNanos = loop.getNanoTime();
     backfillPacer = new BackfillPacer(nowNanos);
     sweepPacer = new BackfillPacer(nowNanos);
-    mergePacer = new BackfillPacer(nowNanos, 1 / 3.0, 1 / 2.0);
+    mergePacer = new BackfillPacer(nowNanos, 1 / 3.0, 1 / 2.0, 1);
   }
 
   /**

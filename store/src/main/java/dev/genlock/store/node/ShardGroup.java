@@ -114,6 +114,10 @@ final class ShardGroup {
     return archives.getFiles().listLastBlocks();
   }
 
+  void setWarmingUp(boolean isWarmingUp) {
+    replicas.setWarmingUp(isWarmingUp);
+  }
+
   void endRecovery() {
     archives.endRecovery();
   }

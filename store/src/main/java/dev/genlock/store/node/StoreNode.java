@@ -74,6 +74,7 @@ public final class StoreNode {
   private DoubleSupplier spareCpuMeter = () -> 0;
   private Runnable onImage = () -> {};
   private boolean isCollectingBackfills;
+  private volatile boolean isWarmingUp;
 
   /**
    * The environment of a node.
@@ -180,6 +181,21 @@ public final class StoreNode {
           congestion.start();
           tick();
         });
+  }
+
+  /**
+   * While it warms up, the node copies its shards but does not become their reader. That ends early
+   * if the commits of a shard need it, as after a restart of all nodes. Must be called on the node
+   * loop.
+   */
+  public void setWarmingUp(boolean newIsWarmingUp) {
+    isWarmingUp = newIsWarmingUp;
+    groups.runOnAll(group -> group.setWarmingUp(newIsWarmingUp));
+  }
+
+  /** Thread-safe. */
+  public boolean isWarmingUp() {
+    return isWarmingUp;
   }
 
   /** Returns the memory of all tables. Thread-safe. */
@@ -325,6 +341,10 @@ public final class StoreNode {
       if (deltas.stream().anyMatch(delta -> lengthensRetention(previous, delta))) {
         retentionEpoch = session.getImage().epoch();
       }
+      if (isWarmingUp
+          && session.getImage().rosters().values().stream().anyMatch(this::isDurableMember)) {
+        setWarmingUp(false);
+      }
       if (!deltas.isEmpty()) {
         onImage.run();
         links.updateImage(session.getImage(), deltas);
@@ -341,6 +361,10 @@ public final class StoreNode {
               acknowledger.handleImage();
             }
           });
+    }
+
+    private boolean isDurableMember(Roster roster) {
+      return roster.durable().contains(settings.nodeId());
     }
 
     private static boolean lengthensRetention(ClusterImage previous, ImageDelta delta) {

@@ -206,7 +206,8 @@ final class Follower implements ReplicaRole {
             shardId,
             term,
             replica.getReplicaId(),
-            replica.getRosterVersion(),
+            // A primary proposes a joiner only once it has acknowledged the present version.
+            context.isWarmingUp ? 0 : replica.getRosterVersion(),
             log.getKind(),
             accepted,
             index);

@@ -46,6 +46,9 @@ public final class ReplicaContext {
   /** The size of the entries that {@link ChangeReader}s keep. */
   long retainedChangeBytes;
 
+  /** While true, the node's replicas catch up, but no primary proposes them as readers. */
+  boolean isWarmingUp;
+
   private final long firstId;
   private long nextId;
   private int transferCount;

@@ -77,6 +77,10 @@ public final class ReplicaSet {
     replicas.values().forEach(replica -> replica.getLog().shrinkOversizedEntries());
   }
 
+  public void setWarmingUp(boolean isWarmingUp) {
+    context.isWarmingUp = isWarmingUp;
+  }
+
   public @Nullable ShardReplica find(int shardId) {
     return replicas.get(shardId);
   }
@@ -172,6 +176,10 @@ public final class ReplicaSet {
   public void receive(Roster.Reader sender, PeerMessage message) {
     ShardReplica replica = replicas.get(message.shardId());
     if (!hasImage || replica == null) {
+      return;
+    }
+    if (context.isWarmingUp && replica.isDelayedReplica()) {
+      // Clients would read it as soon as it has caught up.
       return;
     }
     Roster roster = replica.getRoster();

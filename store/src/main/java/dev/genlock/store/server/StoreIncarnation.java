@@ -112,7 +112,15 @@ final class StoreIncarnation implements AutoCloseable {
             : CompletableFuture.runAsync(
                 () -> runWarmup(settings, warmup, storage),
                 Thread.ofPlatform().name("genlock-warmup-start").daemon()::start);
-    loop.execute(() -> created.start(savedPosition, warmedUp::join));
+    // On a single processor, the warm-up would delay the node's leases.
+    Runnable beforeRegistration =
+        Runtime.getRuntime().availableProcessors() == 1 ? warmedUp::join : () -> {};
+    loop.execute(
+        () -> {
+          created.setWarmingUp(!warmedUp.isDone());
+          var _ = warmedUp.thenRunAsync(() -> created.setWarmingUp(false), loop::execute);
+          created.start(savedPosition, beforeRegistration);
+        });
     // After a restart of all nodes, this overlaps the registry's start.
     var _ = warmedUp.thenRun(workers::loadCompiler);
   }
@@ -171,6 +179,12 @@ final class StoreIncarnation implements AutoCloseable {
   /** Completes with the first error after which this incarnation must not continue. */
   CompletableFuture<Throwable> getFailure() {
     return failure;
+  }
+
+  /** Returns whether the node holds a lease, and may become a reader. */
+  boolean isReady() {
+    StoreNode current = node;
+    return current != null && !current.isWarmingUp() && getLeaseRemainingNanos() > 0;
   }
 
   long getLeaseRemainingNanos() {

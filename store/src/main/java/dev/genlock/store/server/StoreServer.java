@@ -58,10 +58,10 @@ public final class StoreServer implements AutoCloseable {
     return server;
   }
 
-  /** Returns whether the node is registered and holds a lease. */
+  /** Returns whether the node is registered, holds a lease and has ended its warm-up. */
   public boolean isReady() {
     StoreIncarnation current = incarnation;
-    return current != null && current.getLeaseRemainingNanos() > 0;
+    return current != null && current.isReady();
   }
 
   /** Completes when the server has stopped, exceptionally if it failed. */
