@@ -3,6 +3,7 @@ package dev.genlock.store.state;
 import dev.genlock.core.image.SourceSet;
 import dev.genlock.core.row.RowBlockWriter;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a shard's tables in chunks while entries keep being applied. The copy is fuzzy: a row may
@@ -18,16 +19,31 @@ public final class StateScan {
   private final ArrayDeque<SourceCopy> sourceCopies = new ArrayDeque<>();
   private final RowBlockWriter chunk = new RowBlockWriter();
 
-  private record SourceCopy(int tableId, VersionScan scan) {}
+  private static final class SourceCopy {
+    final int tableId;
+    final VersionScan scan;
+
+    /** Takes the place of {@code scan} for as long as it is valid. */
+    @Nullable CopyScan fileScan;
+
+    SourceCopy(VersionScan scan) {
+      tableId = scan.getTableId();
+      this.scan = scan;
+    }
+  }
 
   /**
    * {@code index} and {@code term} identify the last entry applied to {@code state}. A copy for a
-   * cache has no archives.
+   * cache has no archives, and one for a voter reads unchanged tables from their files.
    */
   public StateScan(ShardState state, long index, long term, boolean includesArchives) {
     this.includesArchives = includesArchives;
     for (VersionScan scan : VersionScan.listAll(state)) {
-      sourceCopies.add(new SourceCopy(scan.getTableId(), scan));
+      SourceCopy copy = new SourceCopy(scan);
+      if (includesArchives && !TableIds.isArchive(copy.tableId)) {
+        copy.fileScan = state.getCopy(copy.tableId).beginScan(state.findRows(copy.tableId));
+      }
+      sourceCopies.add(copy);
     }
     header = state.createHeader(index, term);
   }
@@ -45,7 +61,7 @@ public final class StateScan {
     return sourceCopies.isEmpty();
   }
 
-  /** Returns the next row block. It is short or empty while an archive waits for the disk. */
+  /** Returns the next row block. It is short or empty while a file waits for the disk. */
   public byte[] readChunk(int maxBytes) {
     chunk.clear();
     while (!sourceCopies.isEmpty() && chunk.size() < maxBytes) {
@@ -56,10 +72,18 @@ public final class StateScan {
         continue;
       }
       int tableId = TableIds.isArchive(currentTableId) ? currentTableId : copy.tableId;
-      if (!copy.scan.readPage(maxBytes - chunk.size(), tableId, chunk)) {
+      if (copy.fileScan != null
+          && (TableIds.isArchive(currentTableId) || !copy.fileScan.isValid())) {
+        copy.fileScan = null;
+      }
+      CopyScan fileScan = copy.fileScan;
+      int remainingBytes = maxBytes - chunk.size();
+      if (!(fileScan == null
+          ? copy.scan.readPage(remainingBytes, tableId, chunk)
+          : fileScan.readPage(remainingBytes, tableId, chunk))) {
         return chunk.toByteArray();
       }
-      if (copy.scan.isFinished()) {
+      if (fileScan == null ? copy.scan.isFinished() : fileScan.isFinished()) {
         sourceCopies.removeFirst();
       }
     }

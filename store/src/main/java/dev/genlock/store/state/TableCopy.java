@@ -24,10 +24,14 @@ final class TableCopy {
         && (parts.stream().anyMatch(part -> part.file().isDamaged() || part.file().hasUnusedRows())
             || table == null
             || table.getRowCount() != parts.stream().mapToLong(RowFile.Prefix::rowCount).sum())) {
-      releaseParts();
-      hasAllRows = false;
+      invalidate();
     }
     return parts.isEmpty() ? null : parts;
+  }
+
+  /** Returns null if {@link #findParts} does. */
+  @Nullable CopyScan beginScan(@Nullable Table table) {
+    return findParts(table) == null ? null : new CopyScan(this, parts);
   }
 
   long getChangeCount() {
@@ -75,10 +79,6 @@ final class TableCopy {
   void reset() {
     changeCount++;
     hasAllRows = true;
-    releaseParts();
-  }
-
-  private void releaseParts() {
     while (!parts.isEmpty()) {
       parts.removeLast().file().release();
     }
