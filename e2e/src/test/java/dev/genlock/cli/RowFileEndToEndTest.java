@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RowFileEndToEndTest {
   private static final int ROW_COUNT = 3000;
   private static final int SHARD_COUNT = 6;
+  private static final List<String> STORE_IDS = List.of("store-1", "store-2", "store-3");
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final String DEFINITIONS =
       """
@@ -71,8 +74,12 @@ class RowFileEndToEndTest {
     assertRows(1);
   }
 
-  /** Returns the files of store-1, once every store has one for each shard and version. */
+  /** Returns the files of store-1, once every store's checkpoints refer to the new version. */
   private List<Path> replaceRows(int version) throws IOException {
+    List<Path> oldCheckpoints = new ArrayList<>();
+    for (String nodeId : STORE_IDS) {
+      oldCheckpoints.addAll(listFiles(nodeId, ".checkpoint"));
+    }
     Instant time = Instant.now();
     String rows =
         IntStream.range(0, ROW_COUNT)
@@ -83,13 +90,13 @@ class RowFileEndToEndTest {
         "notes@1",
         Files.writeString(directory.resolve("rows.csv"), rows),
         "--mode=replace");
-    for (String nodeId : List.of("store-1", "store-2", "store-3")) {
+    for (String nodeId : STORE_IDS) {
       await()
           .atMost(TIMEOUT)
           .until(
               () ->
                   listRowFiles(nodeId).size() == version * SHARD_COUNT
-                      && countCheckpoints(nodeId) == SHARD_COUNT);
+                      && hasNewCheckpoints(nodeId, oldCheckpoints));
     }
     return listRowFiles("store-1");
   }
@@ -111,8 +118,9 @@ class RowFileEndToEndTest {
   }
 
   /** A checkpoint deletes its predecessor once it is durable. */
-  private int countCheckpoints(String nodeId) throws IOException {
-    return listFiles(nodeId, ".checkpoint").size();
+  private boolean hasNewCheckpoints(String nodeId, List<Path> oldCheckpoints) throws IOException {
+    List<Path> checkpoints = listFiles(nodeId, ".checkpoint");
+    return checkpoints.size() == SHARD_COUNT && Collections.disjoint(checkpoints, oldCheckpoints);
   }
 
   private List<Path> listFiles(String nodeId, String suffix) throws IOException {

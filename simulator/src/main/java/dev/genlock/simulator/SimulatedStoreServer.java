@@ -83,6 +83,7 @@ final class SimulatedStoreServer implements Server {
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
   private Supplier<@Nullable Lease> newestLease = () -> null;
   private Consumer<Runnable> announceStop = Runnable::run;
+  private boolean hasStarted;
   private LongSupplier getTableBytes = () -> 0;
 
   SimulatedStoreServer(SimulatedCluster cluster, int number, List<Address> registryAddresses) {
@@ -187,9 +188,13 @@ final class SimulatedStoreServer implements Server {
                       onSaved.run();
                     });
               });
-          node.setWarmingUp(true);
-          loop.schedule(
-              loop.getRandom().nextLong(MAX_WARMUP_NANOS), () -> node.setWarmingUp(false));
+          // The nodes of a new cluster have no shard that a warm-up could affect.
+          if (hasStarted) {
+            node.setWarmingUp(true);
+            loop.schedule(
+                loop.getRandom().nextLong(MAX_WARMUP_NANOS), () -> node.setWarmingUp(false));
+          }
+          hasStarted = true;
           try {
             node.start();
           } catch (SimulatedDisk.CorruptionException _) {

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -163,19 +164,26 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
 
   @Override
   public void commitFiles(List<Long> fileIds, Runnable onDurable) {
-    submitTask(
-        () -> {
-          for (long fileId : fileIds) {
-            Path file = resolveFile(fileId);
-            DurableFiles.syncPath(file);
-            Files.move(
-                file, committedPath.resolve(formatName(fileId)), StandardCopyOption.ATOMIC_MOVE);
-            unsyncedBytesByFileId.remove(fileId);
-          }
-          DurableFiles.syncPath(committedPath);
-          DurableFiles.syncPath(temporaryPath);
-          runCallback(onDurable);
-        });
+    submitTask(() -> commitFiles(fileIds.iterator(), onDurable));
+  }
+
+  /** Each file is a task of its own, so that log entries do not wait for a large checkpoint. */
+  private void commitFiles(Iterator<Long> fileIds, Runnable onDurable) throws IOException {
+    Long fileId = fileIds.hasNext() ? fileIds.next() : null;
+    // The file may have been deleted since the first task.
+    if (fileId != null && unsyncedBytesByFileId.containsKey(fileId)) {
+      Path file = resolveFile(fileId);
+      DurableFiles.syncPath(file);
+      Files.move(file, committedPath.resolve(formatName(fileId)), StandardCopyOption.ATOMIC_MOVE);
+      unsyncedBytesByFileId.remove(fileId);
+    }
+    if (fileIds.hasNext()) {
+      submitTask(() -> commitFiles(fileIds, onDurable));
+      return;
+    }
+    DurableFiles.syncPath(committedPath);
+    DurableFiles.syncPath(temporaryPath);
+    runCallback(onDurable);
   }
 
   @Override

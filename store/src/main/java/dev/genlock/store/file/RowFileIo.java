@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * One loop's access to the row files of a node. A file is temporary until it is committed.
  * Temporary files do not outlive the process.
  *
- * <p>Operations take effect in submission order, and block only where stated. Callbacks run on the
- * calling loop, never inline. After an I/O error no further callback runs, and the owner of the
- * files is told.
+ * <p>Operations take effect in submission order, except that later ones can overtake a commit of
+ * several files. They block only where stated. Callbacks run on the calling loop, never inline.
+ * After an I/O error no further callback runs, and the owner of the files is told.
  */
 public interface RowFileIo {
   /**

@@ -24,6 +24,8 @@ public final class RowFileSet {
   private final int blockBytes;
   private final Map<Long, RowFile> filesById = new LinkedHashMap<>();
 
+  private int damagedFileCount;
+
   /** {@code blockBytes} is the size of a file access, and of one step on the loop. */
   public RowFileSet(EventLoop loop, RowFileIo io, int blockBytes) {
     this.loop = loop;
@@ -80,6 +82,11 @@ public final class RowFileSet {
     }
   }
 
+  /** Spares periodic checks a search through all files. */
+  public boolean hasDamagedFile() {
+    return damagedFileCount > 0;
+  }
+
   /** Returns whether the write queue has room. */
   public boolean canWrite() {
     return io.getQueuedBytes() < (long) MAX_QUEUED_BLOCK_COUNT * blockBytes;
@@ -119,7 +126,8 @@ public final class RowFileSet {
         block,
         rows -> {
           RowFile file = filesById.get(block.fileId());
-          if (rows == null && file != null) {
+          if (rows == null && file != null && !file.isDamaged()) {
+            damagedFileCount++;
             file.markDamaged();
           }
           onRead.accept(rows);
@@ -128,6 +136,7 @@ public final class RowFileSet {
 
   void deleteFile(RowFile file) {
     filesById.remove(file.id);
+    damagedFileCount -= file.isDamaged() ? 1 : 0;
     file.blocks.forEach(cache::removeBlock);
     if (!file.blocks.isEmpty()) {
       io.deleteFile(file.id);

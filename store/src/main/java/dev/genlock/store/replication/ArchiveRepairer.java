@@ -164,11 +164,13 @@ final class ArchiveRepairer {
 
   private void startFetch() {
     ShardState state = replica.getState();
-    for (int versionId : state.getArchiveIds()) {
-      RowArchive archive = state.findArchive(versionId);
-      if (archive != null && archive.isDamaged()) {
-        askNextDonor(versionId, archive);
-        return;
+    if (context.archives.getFiles().hasDamagedFile()) {
+      for (int versionId : state.getArchiveIds()) {
+        RowArchive archive = state.findArchive(versionId);
+        if (archive != null && archive.isDamaged()) {
+          askNextDonor(versionId, archive);
+          return;
+        }
       }
     }
     search = null;

@@ -204,7 +204,8 @@ final class ShardLog {
 
   /** Returns whether a start would meet a damaged file that a new checkpoint would not need. */
   boolean hasReplaceableDamage() {
-    return checkpoints.hasReplaceableDamage() || entries.hasDamagedFile(commitIndex);
+    return context.archives.getFiles().hasDamagedFile()
+        && (checkpoints.hasReplaceableDamage() || entries.hasDamagedFile(commitIndex));
   }
 
   void markCheckpoint() {

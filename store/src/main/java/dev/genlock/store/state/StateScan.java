@@ -2,6 +2,7 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.image.SourceSet;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * source table that is archived meanwhile is copied as that archive, to which the replay adds it.
  */
 public final class StateScan {
+  private static final long MIN_FILE_BLOCK_COUNT = 4;
+
   private final CheckpointHeader header;
   private final boolean includesArchives;
   private final ArrayDeque<SourceCopy> sourceCopies = new ArrayDeque<>();
@@ -40,8 +43,12 @@ public final class StateScan {
     this.includesArchives = includesArchives;
     for (VersionScan scan : VersionScan.listAll(state)) {
       SourceCopy copy = new SourceCopy(scan);
-      if (includesArchives && !TableIds.isArchive(copy.tableId)) {
-        copy.fileScan = state.getCopy(copy.tableId).beginScan(state.findRows(copy.tableId));
+      Table rows = TableIds.isArchive(copy.tableId) ? null : state.findRows(copy.tableId);
+      // A small table is scanned sooner than its file is opened.
+      if (includesArchives
+          && rows != null
+          && rows.getByteCount() > MIN_FILE_BLOCK_COUNT * state.getFiles().getBlockBytes()) {
+        copy.fileScan = state.getCopy(copy.tableId).beginScan(rows);
       }
       sourceCopies.add(copy);
     }
@@ -61,9 +68,8 @@ public final class StateScan {
     return sourceCopies.isEmpty();
   }
 
-  /** Returns the next row block. It is short or empty while a file waits for the disk. */
+  /** Returns the next row block, which is empty while a file waits for the disk. */
   public byte[] readChunk(int maxBytes) {
-    chunk.clear();
     while (!sourceCopies.isEmpty() && chunk.size() < maxBytes) {
       SourceCopy copy = sourceCopies.getFirst();
       int currentTableId = copy.scan.getTableId();
@@ -81,13 +87,16 @@ public final class StateScan {
       if (!(fileScan == null
           ? copy.scan.readPage(remainingBytes, tableId, chunk)
           : fileScan.readPage(remainingBytes, tableId, chunk))) {
-        return chunk.toByteArray();
+        // The rows so far wait too: the receiver makes a file of each table that ends a chunk.
+        return new byte[0];
       }
       if (fileScan == null ? copy.scan.isFinished() : fileScan.isFinished()) {
         sourceCopies.removeFirst();
       }
     }
 
-    return chunk.toByteArray();
+    byte[] rows = chunk.toByteArray();
+    chunk.clear();
+    return rows;
   }
 }
