@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.client.ReplaceLoad;
 import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +75,42 @@ class RowFileEndToEndTest {
     assertRows(2);
     cluster.runForJson("source", "rollback", "notes@1");
     assertRows(1);
+
+    crashDuringLoad(3);
+    assertThat(processes.getNode("store-1").getDataDirectory().resolve("quarantine-1"))
+        .doesNotExist();
+    assertThat(processes.getNode("store-3").getDataDirectory().resolve("quarantine-1")).exists();
+    assertRows(3);
+  }
+
+  /** All stores crash after half of the rows, and store-3 loses its files of those. */
+  private void crashDuringLoad(int version) throws IOException {
+    Instant time = Instant.now();
+    List<Map<String, Object>> rows =
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(
+                id ->
+                    Map.<String, Object>of("id", id, "time", time, "text", formatText(version, id)))
+            .toList();
+    AdminRequest.BeginReplace request =
+        new AdminRequest.BeginReplace("notes", 1, time, null, ROW_COUNT, 0, null, List.of());
+    try (GenlockClient client = cluster.connectClient();
+        ReplaceLoad load =
+            client
+                .getDataVersionClient()
+                .beginReplace(client.openWriter("notes", 1, null), request, AdminOptions.DEFAULT)) {
+      List<Path> oldFiles = listRowFiles("store-3");
+      load.write(rows.subList(0, ROW_COUNT / 2));
+      STORE_IDS.forEach(cluster.getProcesses()::killNode);
+      for (Path file : listRowFiles("store-3")) {
+        if (!oldFiles.contains(file)) {
+          Files.delete(file);
+        }
+      }
+      cluster.getProcesses().startMissingNodes();
+      load.write(rows.subList(ROW_COUNT / 2, ROW_COUNT));
+      load.seal();
+    }
   }
 
   /** Returns the files of store-1, once every store's checkpoints refer to the new version. */
