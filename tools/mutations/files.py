@@ -14,6 +14,18 @@ MUTATIONS = [
         [("RowLoader", "(isStaged ? table.stagedCopy : table.copy).invalidate();", "")],
     ),
     Mutation(
+        "file-sync-before-record",
+        [("RowFile", "set.io.syncFile(id, onDurable);", "readBlock(0, _ -> onDurable.run());")],
+        "simulator",
+        "RowFileFaultTest",
+    ),
+    Mutation(
+        "file-of-replaced-row",
+        [("TableCopy", "table.getRowCount() != ", "table.getRowCount() > ")],
+        "store",
+        "StagedFileTest",
+    ),
+    Mutation(
         "file-of-fuzzy-scan",
         [("CheckpointScan", "copy.getChangeCount() == version.changeCount", "true")],
         "store",

@@ -238,7 +238,10 @@ public final class ShardState {
     return rows == null || copy.findParts(rows) != null ? 0 : rows.getByteCount();
   }
 
-  /** Returns a total that grows by the replay cost of each switch, and by each dropped archive. */
+  /**
+   * Returns a total that grows by the replay cost of each switch, and by the size of each dropped
+   * archive or staged table.
+   */
   public long getVersionChangeBytes() {
     return versionChangeBytes;
   }
@@ -557,6 +560,7 @@ public final class ShardState {
     SourceTable rows = table.stagedRows;
     if (rows != null) {
       table.stagedRows = null;
+      versionChangeBytes += rows.getByteCount();
       rows.drop();
     }
   }

@@ -68,7 +68,7 @@ class StagedFileTest {
     commitCommand(TableCommand.Kind.SWITCH_VERSION, 0);
     takeCheckpoint(3);
 
-    assertThat(readRow(7)).startsWith("second 7.");
+    assertThat(readRow(7)).isEqualTo(formatRow("second", 7));
     assertThat(node.getState(SHARD_ID).getArchiveIds()).contains(10);
     assertThat(listFilesWith("first 7.")).isEqualTo(files);
   }
@@ -88,6 +88,23 @@ class StagedFileTest {
     restartNode(1);
     assertThat(readRow(7)).isEqualTo(removes ? null : formatRow("second", 7));
     assertThat(readRow(ROWS_PER_ENTRY)).isEqualTo(formatRow("first", ROWS_PER_ENTRY));
+  }
+
+  @Test
+  void abandonedLoadReturnsItsFileBesideALargerTable() throws IOException {
+    for (int entryIndex = 0; entryIndex < 120; entryIndex++) {
+      loadRows(entryIndex, "first");
+    }
+    commitCommand(TableCommand.Kind.SWITCH_VERSION, 0);
+    commitCommand(TableCommand.Kind.STAGE_VERSION, 11);
+    takeCheckpoint(1);
+    for (int entryIndex = 0; entryIndex < 25; entryIndex++) {
+      loadRows(entryIndex, "second");
+    }
+    Path file = listFilesWith("second 7.").getFirst();
+    commitCommand(TableCommand.Kind.STAGE_VERSION, 0);
+    node.runUntil(() -> !Files.exists(file));
+    assertThat(readRow(7)).isEqualTo(formatRow("first", 7));
   }
 
   @Test
@@ -169,7 +186,7 @@ class StagedFileTest {
   }
 
   private static String formatRow(String loadName, int key) {
-    return String.format("%-12s", loadName + " " + key + ".") + "\2".repeat(40);
+    return "\2".repeat(40) + loadName + " " + key + ".";
   }
 
   private String readRow(int key) {
