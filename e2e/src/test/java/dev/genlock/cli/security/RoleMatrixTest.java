@@ -321,6 +321,7 @@ class RoleMatrixTest {
     addRow.accept(Access.ANY, new ClientRequest.Ping());
     addRow.accept(Access.ANY, new ClientRequest.RenewLease());
     addRow.accept(Access.ANY, new ClientRequest.ReportReads(List.of()));
+    addRow.accept(Access.ANY, new ClientRequest.ReportMissingValues(List.of()));
     addRow.accept(Access.READ, new ClientRequest.ResolveRoutes(routes, 0));
     addRow.accept(Access.ANY, new ClientRequest.ReleaseRoutes(routes));
     addRow.accept(Access.DESCRIBE_SOURCE, new ClientRequest.ResolveSource("orders", 1));

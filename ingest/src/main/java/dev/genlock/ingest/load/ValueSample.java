@@ -34,7 +34,7 @@ final class ValueSample {
     return Arrays.stream(values, 0, size).sorted().toArray();
   }
 
-  private void raiseMinLevel() {
+  private synchronized void raiseMinLevel() {
     int keptCount = 0;
     for (int index = 0; index < size; index++) {
       if (levels[index] > minLevel) {

@@ -129,8 +129,7 @@ final class FeatureHandlers {
     features.removeIf(
         feature ->
             !matchesSearch(feature, request.search()) || !isUnused(feature, request.unused(), now));
-    return new FeaturesReply(
-        features, Stream.ofNullable(evidence.describeUncoveredShards()).toList());
+    return new FeaturesReply(features, evidence.listWarnings());
   }
 
   private static boolean matchesSearch(FeaturesReply.Feature feature, @Nullable String search) {

@@ -144,7 +144,7 @@ final class StatusReporter {
     if (editor.isRestoring()) {
       warnings.add(RestoreManager.describeUnfinishedRestore(editor));
     }
-    Stream.ofNullable(evidence.describeUncoveredShards()).forEach(warnings::add);
+    warnings.addAll(evidence.listWarnings());
     editor
         .backfillFailures
         .keySet()

@@ -2,7 +2,6 @@ package dev.genlock.registry.catalog.state;
 
 import dev.genlock.protocol.control.NodeStatus;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the leader learned from the store nodes after a request arrived. A table is listed only if
@@ -24,12 +23,13 @@ public record Evidence(
         nowMicros, List.of(), List.of(), List.of(), List.of(), ComparisonEvidence.NONE);
   }
 
-  /** Returns a warning, or null if every primary answered. */
-  public @Nullable String describeUncoveredShards() {
+  /** Returns a warning unless every primary answered. */
+  public List<String> listWarnings() {
     return uncoveredShardIds.isEmpty()
-        ? null
-        : "no primary answered for shards %s, so the counts of their keyspaces are missing"
-            .formatted(Messages.formatList(uncoveredShardIds));
+        ? List.of()
+        : List.of(
+            "no primary answered for shards %s, so the counts of their keyspaces are missing"
+                .formatted(Messages.formatList(uncoveredShardIds)));
   }
 
   /** Explains why a table is not listed. */
