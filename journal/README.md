@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their measu
 - [A mass rollout that reads do not notice](mass-rollout.md)
 - [One comparison of keys that the registry does not store](memoryless-comparison.md)
 - [Rates of missing values, and explanations](read-statistics.md)
+- [Watched promotions](promotion-watches.md)
 - [What rollouts cost reads](rollout-cost.md)
 - [Stated intervals instead of inferred continuity](stated-intervals.md)
 
@@ -87,6 +88,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Replace loads and rollbacks in the registry](data-changes.md)
 - [Data versions as files](data-version-files.md)
 - [Data versions in the shards](data-versions.md)
+- [Value checks of loads, and last reads of features](value-checks.md)
 - [Log and checkpoints, not RocksDB](disk-format.md)
 - [The erase command](erasure.md)
 - [Admitting work by measured memory](memory-admission.md)
