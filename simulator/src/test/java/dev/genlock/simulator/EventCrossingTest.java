@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares every read with a recomputation from the acknowledged events, while nodes fail and the
- * source is resharded, replaced, rolled back, erased and expired.
+ * source is resharded, replaced, rolled back, erased, expired and restored from a backup.
  */
 class EventCrossingTest extends EventClusterFixture {
   private static final int CUSTOMER_COUNT = 6;
@@ -51,6 +51,11 @@ class EventCrossingTest extends EventClusterFixture {
             - {name: max, type: float64, function: max, expression: amount, window: %3$ds, step: 1s}
             - {name: recent_max, type: float64, function: max, expression: amount, window: 5s,
                step: 1s}
+      """;
+
+  /** A view without these has only states of a fixed size, so its large keys have heads. */
+  private static final String VARIABLE_SIZE_FEATURES =
+      """
             - {name: first, type: int64, function: first, expression: sale_id, window: %3$ds,
                step: 1s}
             - {name: others, type: list<string>, function: last_n, limit: 3,
@@ -73,20 +78,26 @@ class EventCrossingTest extends EventClusterFixture {
 
   private long asOfMicros = Long.MIN_VALUE;
   private boolean hasReplaced;
+  private boolean hasHeads;
   private SplittableRandom random;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("events.seedCount", 3));
+    return LongStream.rangeClosed(1, Long.getLong("events.seedCount", 4));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void readsEqualTheAcknowledgedEvents(long seed) {
     random = new SplittableRandom(seed);
+    hasHeads = seed % 2 == 0;
     shopRetention = "32s";
     startEventCluster(3 + random.nextInt(3), formatViews(20));
     openGeneration(20);
+    int restoreStep = 20 + random.nextInt(40);
     for (int step = 0; step < 60; step++) {
+      if (step == restoreStep) {
+        restoreBackup();
+      }
       switch (random.nextInt(16)) {
         case 0, 1 -> crashStore();
         case 2 -> startReshard();
@@ -102,9 +113,34 @@ class EventCrossingTest extends EventClusterFixture {
     }
   }
 
-  private static String formatViews(long windowSeconds) {
-    return VIEW.formatted("customer", "shop_id", windowSeconds)
-        + VIEW.formatted("shop", "id", windowSeconds);
+  private String formatViews(long windowSeconds) {
+    String view = hasHeads ? VIEW : VIEW + VARIABLE_SIZE_FEATURES;
+    return view.formatted("customer", "shop_id", windowSeconds)
+        + view.formatted("shop", "id", windowSeconds);
+  }
+
+  /** Repeats the writes that overlapped the backup, as a producer does after a restore. */
+  private void restoreBackup() {
+    List<List<Map<String, Object>>> writes = new ArrayList<>();
+    SimulatedBackup backup =
+        new SimulatedBackup(
+            this,
+            () -> {
+              if (random.nextInt(3) == 0) {
+                crashStore();
+              }
+              writes.add(writeChanges());
+            });
+    if (random.nextBoolean()) {
+      eraseKey();
+    }
+    backup.restoreInNewCluster(3 + random.nextInt(3));
+    archived = null;
+    sales = retryUntilDone(() -> client.openWriterAsync("sales", 1, null));
+    writes.forEach(this::writeRows);
+    List<Generation> oldGenerations = List.copyOf(generations);
+    generations.clear();
+    oldGenerations.forEach(generation -> openGeneration(generation.windowSeconds));
   }
 
   private void addGeneration() {
@@ -201,7 +237,7 @@ class EventCrossingTest extends EventClusterFixture {
   }
 
   /** Writes new, late and early events, corrections and retractions, also of unwritten events. */
-  private void writeChanges() {
+  private List<Map<String, Object>> writeChanges() {
     List<Map<String, Object>> rows = new ArrayList<>();
     for (int count = random.nextInt(1, 80); count > 0; count--) {
       long nowMicros = client.getClusterTimeMicros();
@@ -229,6 +265,7 @@ class EventCrossingTest extends EventClusterFixture {
       }
     }
     writeRows(rows);
+    return rows;
   }
 
   private Sale drawSale(long timeMicros, long id) {
@@ -268,6 +305,7 @@ class EventCrossingTest extends EventClusterFixture {
         .isIn(
             LongStream.rangeClosed(startMicros[0] / SECOND, endMicros / SECOND)
                 .mapToObj(second -> computeValues(key, second, generation.windowSeconds))
+                .map(values -> hasHeads ? values.subList(0, 4) : values)
                 .toList());
   }
 

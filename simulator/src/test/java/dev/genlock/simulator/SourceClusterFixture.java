@@ -38,7 +38,7 @@ abstract class SourceClusterFixture {
         - {name: %1$s_view, source: %1$s, max_staleness: never, features: [{name: text, type: string}]}
       """;
 
-  final Scheduler scheduler = new Scheduler(1, null);
+  Scheduler scheduler = new Scheduler(1, null);
   SimulatedCluster cluster;
   GenlockClient client;
   SourceWriter writer;
@@ -61,6 +61,21 @@ abstract class SourceClusterFixture {
 
   /** The store nodes are given the first {@code knownRegistryCount} registry addresses. */
   void startCluster(int storeCount, long memoryLimitBytes, int knownRegistryCount) {
+    startEmptyCluster(storeCount, memoryLimitBytes, knownRegistryCount);
+    writer = createSource("orders");
+    awaitResult(writeAllKeys());
+  }
+
+  /** Abandons the cluster, and starts an empty one at the same time. */
+  void replaceCluster(int storeCount) {
+    cluster.close();
+    long nowNanos = scheduler.getNowNanos();
+    scheduler = new Scheduler(nowNanos, null);
+    scheduler.runUntil(nowNanos);
+    startEmptyCluster(storeCount, 1L << 32, registryNodeCount);
+  }
+
+  private void startEmptyCluster(int storeCount, long memoryLimitBytes, int knownRegistryCount) {
     cluster =
         new SimulatedCluster(
             scheduler,
@@ -85,8 +100,6 @@ abstract class SourceClusterFixture {
     }
     client = cluster.startCaller("operator", _ -> {}).client();
     runForMillis(5000);
-    writer = createSource("orders");
-    awaitResult(writeAllKeys());
   }
 
   SourceWriter createSource(String name) {
