@@ -148,7 +148,7 @@ MUTATIONS = [
     ),
     Mutation(
         "event-write-during-build",
-        [("TableSummaries", "identity.compareTo(summary.start) >= 0", "true")],
+        [("TableSummaries", "event.compareTo(summary.start) >= 0", "true")],
         "store",
         "AggregateReadsTest",
     ),

@@ -129,11 +129,23 @@ final class ChunkWriter {
     areChangesNewest = copiedCount == 0;
     areChangesOldest &= !hasEvent;
     if (hasEvent) {
-      appendEvent(source.event);
-      appendBytes(source.chunk, source.position, source.length);
-      eventCount += unreadCount - copiedCount - 1;
+      appendRemainder(source, unreadCount - copiedCount);
     }
     return eventCount - source.getEventCount();
+  }
+
+  /** Appends the events of the newly opened {@code source}, after the last one, {@code last}. */
+  void appendChunk(StoredEvent last, ChunkReader source) {
+    previous.copyFrom(last);
+    source.readEvent();
+    appendRemainder(source, source.getEventCount());
+  }
+
+  /** Appends the current event of {@code source} and the older ones, which are {@code count}. */
+  private void appendRemainder(ChunkReader source, int count) {
+    appendEvent(source.event);
+    appendBytes(source.chunk, source.position, source.length);
+    eventCount += count - 1;
   }
 
   private void appendBytes(byte[] source, int start, int end) {

@@ -3,6 +3,7 @@ package dev.genlock.store.events;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.table.KeyPrefetcher;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,12 +16,14 @@ public final class EventBatch {
   private static final int WINDOW_KEY_COUNT = 32;
 
   private static final int MIN_SLOT_COUNT = 64;
+  private static final int MAX_RETAINED_RECORD_BYTES = 2 * ChunkWriter.MAX_CHUNK_BYTES;
 
   /** The changes of one entity key, whose hash is {@code hash}, in the order of their addition. */
   private record KeyChanges(EventTable table, long hash, List<EventChange> changes) {}
 
   private final KeyPrefetcher rowPrefetcher;
   private final LargeKeyPrefetcher largeKeyPrefetcher = new LargeKeyPrefetcher();
+  private final ChunkReader[] records = new ChunkReader[WINDOW_KEY_COUNT];
   private List<KeyChanges> keys = new ArrayList<>();
 
   /** An open-addressing index of {@link #keys}. A slot holds an index plus 1, or 0 if empty. */
@@ -28,6 +31,7 @@ public final class EventBatch {
 
   public EventBatch(KeyPrefetcher rowPrefetcher) {
     this.rowPrefetcher = rowPrefetcher;
+    Arrays.setAll(records, _ -> new ChunkReader());
   }
 
   /**
@@ -68,7 +72,11 @@ public final class EventBatch {
       int end = Math.min(start + WINDOW_KEY_COUNT, addedKeys.size());
       prepareKeys(addedKeys, start, end);
       for (int index = start; index < end; index++) {
-        addedKeys.get(index).table.changeKey(addedKeys.get(index).changes);
+        ChunkReader record = records[index - start];
+        addedKeys.get(index).table.changeKey(record, addedKeys.get(index).changes);
+        if (record.chunk.length > MAX_RETAINED_RECORD_BYTES) {
+          records[index - start] = new ChunkReader();
+        }
       }
     }
   }
@@ -96,7 +104,7 @@ public final class EventBatch {
     }
   }
 
-  /** Sorts the changes of the keys in a range, and loads what they need into the CPU cache. */
+  /** Sorts the changes of the keys in a range, opens their records, and prefetches the rest. */
   private void prepareKeys(List<KeyChanges> addedKeys, int start, int end) {
     for (int index = start; index < end; index++) {
       rowPrefetcher.addKey(addedKeys.get(index).table, addedKeys.get(index).hash);
@@ -105,7 +113,12 @@ public final class EventBatch {
     for (int index = start; index < end; index++) {
       KeyChanges key = addedKeys.get(index);
       EventChange.sortChanges(key.changes);
-      largeKeyPrefetcher.addChanges(key.table, key.hash, key.changes);
+      EventChange first = key.changes.getFirst();
+      ChunkReader record = records[index - start];
+      key.table.loadRecord(first.key, first.keyOffset, first.entityKeyLength, record);
+      if (key.table.predictSeal(record, key.changes)) {
+        largeKeyPrefetcher.addReference(record.chunk, key.table.largeKeys);
+      }
     }
     largeKeyPrefetcher.flushWrites(rowPrefetcher);
   }

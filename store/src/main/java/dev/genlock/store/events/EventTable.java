@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -68,7 +69,9 @@ public final class EventTable implements SourceTable {
       byte[] row,
       int rowOffset,
       int rowLength) {
-    changeKey(List.of(new EventChange(key, keyOffset, keyLength, row, rowOffset, rowLength)));
+    EventChange change = new EventChange(key, keyOffset, keyLength, row, rowOffset, rowLength);
+    loadRecord(key, keyOffset, change.entityKeyLength, reader);
+    changeKey(reader, List.of(change));
   }
 
   @Override
@@ -174,22 +177,26 @@ public final class EventTable implements SourceTable {
     return Objects.requireNonNull(largeKeys.findKey(head.chunk));
   }
 
-  /** Applies {@code changes}, which have one entity key and descend strictly by identity. */
-  void changeKey(List<EventChange> changes) {
+  /**
+   * Applies {@code changes}, which descend strictly by identity, to the entity key whose record is
+   * newly opened in {@code record}.
+   */
+  void changeKey(ChunkReader record, List<EventChange> changes) {
     EventChange first = changes.getFirst();
-    byte[] key = first.key;
-    loadRecord(key, first.keyOffset, first.entityKeyLength, reader);
-    bytesSinceReclaim += reader.length;
-    if (!reader.isHead()) {
-      rowCount += writer.writeChanges(reader, changes, 0, changes.size(), IGNORE_CHANGES);
-      saveSmallKey(key, first.keyOffset, first.entityKeyLength);
-    } else if (!fitsHead(reader.chunk, reader.length, changes)) {
-      sealChanges(getLargeKey(reader), changes);
+    bytesSinceReclaim += record.length;
+    if (record.isHead() && !extendsHead(record, changes)) {
+      mergeIntoChunks(record, changes);
     } else {
-      rowCount += writer.writeChanges(reader, changes, 0, changes.size(), IGNORE_CHANGES);
-      System.arraycopy(reader.chunk, 0, headRecord, 0, KeyReference.SIZE);
-      KeyReference.incrementVersion(headRecord);
-      saveHead(key, first.keyOffset, first.entityKeyLength);
+      rowCount += writer.writeChanges(record, changes, 0, changes.size(), IGNORE_CHANGES);
+      if (!record.isHead()) {
+        saveSmallKey(first.key, first.keyOffset, first.entityKeyLength);
+      } else if (fitsHead(writer.eventCount) && writer.length <= MAX_HEAD_BYTES) {
+        System.arraycopy(record.chunk, 0, headRecord, 0, KeyReference.SIZE);
+        KeyReference.incrementVersion(headRecord);
+        saveHead(first.key, first.keyOffset, first.entityKeyLength);
+      } else {
+        appendToChunks(record);
+      }
     }
     if (bytesSinceReclaim >= REPLACED_BYTES_PER_RECLAIM) {
       bytesSinceReclaim = 0;
@@ -197,18 +204,27 @@ public final class EventTable implements SourceTable {
     }
   }
 
-  /** Returns whether {@code changes} can stay in the head whose record has {@code length} bytes. */
-  boolean fitsHead(byte[] head, int length, List<EventChange> changes) {
-    if (!summaries.allowsHeads()
-        || head[KeyReference.SIZE] + changes.size() > MAX_HEAD_EVENT_COUNT
-        || changes.getLast().identity.timeMicros <= KeyReference.getSealedMicros(head)) {
+  /** Returns whether {@link #changeKey} will probably change the sealed chunks of a large key. */
+  boolean predictSeal(ChunkReader record, List<EventChange> changes) {
+    return record.isHead()
+        && !(fitsHead(record.getEventCount() + changes.size()) && extendsHead(record, changes));
+  }
+
+  private boolean fitsHead(int eventCount) {
+    return eventCount <= (summaries.allowsHeads() ? MAX_HEAD_EVENT_COUNT : 0);
+  }
+
+  /** Returns whether {@code changes} follow all sealed events, and about fit a chunk with head. */
+  private static boolean extendsHead(ChunkReader head, List<EventChange> changes) {
+    if (head.getEventCount() + changes.size() > ChunkReader.MAX_EVENT_COUNT
+        || changes.getLast().identity.timeMicros <= KeyReference.getSealedMicros(head.chunk)) {
       return false;
     }
-    int maxLength = length;
+    int length = head.length;
     for (int index = 0; index < changes.size(); index++) {
-      maxLength += changes.get(index).rowLength;
+      length += changes.get(index).rowLength;
     }
-    return maxLength <= MAX_HEAD_BYTES;
+    return length <= ChunkWriter.MAX_CHUNK_BYTES;
   }
 
   /** Saves the reference in {@code headRecord} with the events in {@code writer}. */
@@ -251,36 +267,57 @@ public final class EventTable implements SourceTable {
   private void sealHead(LargeKey key) {
     key.tryLoadRecord(reader);
     if (reader.getEventCount() > 0) {
-      sealChanges(key, List.of());
+      mergeIntoChunks(reader, List.of());
     }
   }
 
-  /** Applies the head in {@code reader}, and then {@code changes}, to the sealed chunks. */
-  private void sealChanges(LargeKey key, List<EventChange> changes) {
-    List<EventChange> merged = changes;
-    if (reader.getEventCount() > 0) {
-      merged = new ArrayList<>(reader.getEventCount() + changes.size());
-      while (reader.readEvent()) {
-        merged.add(EventChange.copyOf(key.entityKey, reader.event));
-      }
-      merged.addAll(changes);
-      EventChange.sortChanges(merged);
+  /** Seals the events in {@code writer}, which replace those of {@code head}. */
+  private void appendToChunks(ChunkReader head) {
+    changeChunks(
+        head,
+        writer.newestMicros,
+        key -> {
+          summaries.insertEvents(key, largeKeyWriter.appendEvents(key));
+          saveEmptyHead(key);
+        });
+  }
+
+  /** Applies the events of {@code head}, and then {@code changes}, to the sealed chunks. */
+  private void mergeIntoChunks(ChunkReader head, List<EventChange> changes) {
+    byte[] entityKey = getLargeKey(head).entityKey;
+    List<EventChange> merged = new ArrayList<>(head.getEventCount() + changes.size());
+    while (head.readEvent()) {
+      merged.add(EventChange.copyOf(entityKey, head.event));
     }
+    merged.addAll(changes);
+    EventChange.sortChanges(merged);
+    changeChunks(
+        head,
+        merged.getFirst().identity.timeMicros,
+        key -> {
+          rowCount -= key.eventCount + head.getEventCount();
+          largeKeyWriter.changeChunks(key, merged, summaries.beginChanges(key));
+          summaries.finishChanges(key);
+          rowCount += key.eventCount;
+          if (!changes.isEmpty() && largeKeyWriter.tryMergeChunks(key)) {
+            saveSmallKey(entityKey, 0, entityKey.length);
+            key.removeChunks();
+            forgetKey(key);
+          } else {
+            saveEmptyHead(key);
+          }
+        });
+  }
+
+  /** Runs {@code change} under the key's lock. It seals no event after {@code newestMicros}. */
+  private void changeChunks(ChunkReader head, long newestMicros, Consumer<LargeKey> change) {
+    LargeKey key = getLargeKey(head);
     long oldEventCount = key.eventCount;
     long stamp = key.writeLock();
     try {
-      key.sealedVersion = KeyReference.getVersion(reader.chunk) + 1;
-      key.sealedMicros = Math.max(key.sealedMicros, merged.getFirst().identity.timeMicros);
-      largeKeyWriter.changeChunks(key, merged, summaries.beginChanges(key));
-      summaries.finishChanges(key);
-      rowCount += key.eventCount - oldEventCount - reader.getEventCount();
-      if (!changes.isEmpty() && largeKeyWriter.tryMergeChunks(key)) {
-        saveSmallKey(key.entityKey, 0, key.entityKey.length);
-        key.removeChunks();
-        forgetKey(key);
-      } else {
-        saveEmptyHead(key);
-      }
+      key.sealedVersion = KeyReference.getVersion(head.chunk) + 1;
+      key.sealedMicros = Math.max(key.sealedMicros, newestMicros);
+      change.accept(key);
     } finally {
       key.unlockWrite(stamp);
     }

@@ -89,7 +89,9 @@ final class LargeKey extends StampedLock {
 
   void addChunk(EventIdentity floor, long chunkId) {
     chunkIds.put(floor, chunkId);
-    newestChunk = null;
+    if (newestChunk != null && newestChunk.followsFloor(floor)) {
+      newestChunk = new Chunk(floor, floor.timeMicros, chunkId);
+    }
   }
 
   /** Opens the key's current record, or returns false if it no longer refers to this object. */

@@ -4,7 +4,6 @@ import dev.genlock.aggregate.CachedRow;
 import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.LookupBatch;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +15,11 @@ public final class LargeKeyPrefetcher {
   /** Each write of a key changes all its summaries, but most keys have only one. */
   private static final int MAX_SUMMARY_COUNT = 2 * LookupBatch.WINDOW_SIZE;
 
-  /** Larger than nearly every head. */
-  private static final int MAX_RECORD_BYTES = 2 << 10;
-
   private final @Nullable LargeKey[] keys = new LargeKey[LookupBatch.WINDOW_SIZE];
   private final KeySummary[] summaries = new KeySummary[MAX_SUMMARY_COUNT];
   private final long[] versions = new long[LookupBatch.WINDOW_SIZE];
   private final long[] summaryVersions = new long[MAX_SUMMARY_COUNT];
-  private final byte[] record = new byte[MAX_RECORD_BYTES + Long.BYTES];
+  private final byte[] reference = new byte[KeyReference.SIZE + Long.BYTES];
   private int keyCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
@@ -34,28 +30,14 @@ public final class LargeKeyPrefetcher {
     if (length <= KeyReference.SIZE) {
       return;
     }
-    lookups.copyRange(lookup, 0, KeyReference.SIZE, record);
-    if (KeyReference.isPresent(record, length)) {
-      addReference(index);
+    lookups.copyRange(lookup, 0, KeyReference.SIZE, reference);
+    if (KeyReference.isPresent(reference, length)) {
+      addReference(reference, index);
     }
   }
 
-  /** Adds the entity key of the sorted {@code changes}, if they will seal its head. */
-  void addChanges(EventTable table, long hash, List<EventChange> changes) {
-    // The copy also loads the middle of a small key's chunk.
-    EventChange first = changes.getFirst();
-    int length =
-        table
-            .getPrefetchedTable()
-            .copyRow(hash, first.key, first.keyOffset, first.entityKeyLength, record, 0);
-    if (length <= record.length
-        && KeyReference.isPresent(record, length)
-        && !table.fitsHead(record, length, changes)) {
-      addReference(table.largeKeys);
-    }
-  }
-
-  private void addReference(LargeKeyIndex index) {
+  /** Adds the key of a record that starts with a {@link KeyReference}. */
+  void addReference(byte[] record, LargeKeyIndex index) {
     versions[keyCount] = KeyReference.getVersion(record);
     keys[keyCount++] = index.findCandidate(record);
   }

@@ -1,11 +1,13 @@
 package dev.genlock.store.events;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** Changes the sealed chunks of one table's large keys, whose locks the caller holds. */
 final class LargeKeyWriter {
   private final ChunkReader reader = new ChunkReader();
   private final ChunkWriter writer;
+  private final List<StoredEvent> decodedEvents = new ArrayList<>();
   private long lastChunkId;
 
   LargeKeyWriter(ChunkWriter writer) {
@@ -30,6 +32,35 @@ final class LargeKeyWriter {
       key.eventCount += writer.writeChanges(reader, changes, start, end, listener);
       saveChunk(key, chunk.floor(), chunk.id());
     }
+  }
+
+  /**
+   * Adds the events in the writer, which follow all sealed ones, without encoding them again.
+   *
+   * @return those events from the newest to the oldest, until the next call
+   */
+  List<StoredEvent> appendEvents(LargeKey key) {
+    int eventCount = writer.eventCount;
+    reader.openCopy(writer);
+    for (int index = 0; reader.readEvent(); index++) {
+      if (index == decodedEvents.size()) {
+        decodedEvents.add(new StoredEvent());
+      }
+      decodedEvents.get(index).copyFrom(reader.event);
+    }
+    StoredEvent oldestEvent = decodedEvents.get(eventCount - 1);
+    LargeKey.Chunk newest = key.getChunk(EventIdentity.MAX);
+    key.tryLoadChunk(newest.id(), reader);
+    if (eventCount + reader.getEventCount() <= ChunkReader.MAX_EVENT_COUNT
+        && writer.length + reader.length <= ChunkWriter.MAX_CHUNK_BYTES) {
+      writer.appendChunk(oldestEvent, reader);
+      key.saveChunk(newest.id(), writer);
+    } else {
+      key.addChunk(oldestEvent.copyIdentity(), ++lastChunkId);
+      key.saveChunk(lastChunkId, writer);
+    }
+    key.eventCount += eventCount;
+    return decodedEvents.subList(0, eventCount);
   }
 
   /** Returns the length of the chunk that it has read last. */

@@ -124,25 +124,39 @@ final class TableSummaries {
 
   /** Returns the listener for changes of {@code key}, which {@link #finishChanges} must follow. */
   ChunkWriter.ChangeListener beginChanges(LargeKey key) {
-    for (KeySummary summary : key.summaries) {
-      summary.writer.discardTiles(summary.summary, minReadMicros);
-    }
+    discardTiles(key);
     return (change, oldEvent, newEvent) -> {
       if (oldEvent != null) {
-        replaceEvent(key, change.identity, oldEvent, newEvent);
+        replaceEvent(key, oldEvent, oldEvent, newEvent);
       } else if (newEvent != null && key.summaries.length > 0) {
         insertions.add(change);
       }
     };
   }
 
+  /** Follows the addition of {@code events}, which descend by identity, to the chunks. */
+  void insertEvents(LargeKey key, List<StoredEvent> events) {
+    discardTiles(key);
+    for (StoredEvent event : events.reversed()) {
+      replaceEvent(key, event, null, event);
+    }
+    finishChanges(key);
+  }
+
+  private void discardTiles(LargeKey key) {
+    for (KeySummary summary : key.summaries) {
+      summary.writer.discardTiles(summary.summary, minReadMicros);
+    }
+  }
+
+  /** {@code event} is one of the two versions. */
   private void replaceEvent(
       LargeKey key,
-      EventIdentity identity,
+      StoredEvent event,
       @Nullable StoredEvent oldEvent,
       @Nullable StoredEvent newEvent) {
     for (KeySummary summary : key.summaries) {
-      if ((summary.isBuilt || identity.compareTo(summary.start) >= 0)
+      if ((summary.isBuilt || event.compareTo(summary.start) >= 0)
           && !summary.writer.tryReplace(
               summary.summary, skipRetraction(oldEvent), skipRetraction(newEvent))) {
         removeSummary(summary);
@@ -158,8 +172,8 @@ final class TableSummaries {
   void finishChanges(LargeKey key) {
     // In ascending order, each event usually falls into the newest tile, which is the cheapest.
     while (!insertions.isEmpty()) {
-      EventChange change = insertions.removeLast();
-      replaceEvent(key, change.identity, null, change.copyEvent(insertedEvent));
+      insertions.removeLast().copyEvent(insertedEvent);
+      replaceEvent(key, insertedEvent, null, insertedEvent);
     }
     for (KeySummary summary : key.summaries) {
       if (summary.summary.needsRepair() && !unfinished.contains(summary) && !tryRepair(summary)) {
