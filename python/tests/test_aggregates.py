@@ -198,6 +198,24 @@ def test_every_reader_and_training_agree(cluster, client, manifest):
     assert [entry.reason for entry in batch.explanations] == ["INCOMPLETE", "NULL", "INCOMPLETE"]
 
 
+def test_exceeded_distinct_limit_names_the_key_and_the_limit(cluster, client):
+    definitions = define_orders("visits")
+    feature = {"name": "ids", "type": "int64", "function": "distinct_count", "window": "1h"}
+    definitions["views"][0]["features"] = [feature | {"expression": "order_id"}]
+    cluster.apply(**definitions)
+    client.declare_source_complete("visits@1", since="beginning", until=None, reason="new")
+    reader = client.open_reader("spam", cluster.promote("spam", "buyer_visits@1:*"))
+    now = datetime.now(UTC)
+    orders = pd.DataFrame(create_order("first", index, now, 1.0) for index in range(4097))
+    client.write_rows("visits@1", orders)
+    wait_for_status(reader, "TRANSFORM_ERROR")
+
+    [explanation] = reader.get_vectors({"buyer_id": ["first"]}, explain=True).explanations
+
+    assert "distinct_count exceeds its limit of 4096 distinct values" in explanation.message
+    assert "first" in explanation.message
+
+
 def test_stalled_stream_is_stale(cluster, client):
     cluster.apply(**define_orders("clicks", max_idle="1s", max_staleness="1s"))
     client.declare_source_complete("clicks@1", since="beginning", until=None, reason="new")

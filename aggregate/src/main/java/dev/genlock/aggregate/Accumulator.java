@@ -23,9 +23,6 @@ public final class Accumulator {
   public static final int MAX_DECIMALS = 18;
   public static final int MAX_LIMIT = 100;
 
-  /** A tile with more distinct values fails {@code top_k} and {@code distinct_count}. */
-  public static final int MAX_TILE_VALUE_COUNT = 4096;
-
   /** The parameters that a feature states. Each is null if it is omitted. */
   public record Parameters(
       @Nullable Integer decimals,

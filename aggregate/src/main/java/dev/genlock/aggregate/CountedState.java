@@ -164,7 +164,7 @@ final class CountedState extends State {
       }
       if (entry.count == 0 || entry.lastTileIndex != tileIndex) {
         entry.lastTileIndex = tileIndex;
-        hasError = ++tileValueCount > Accumulator.MAX_TILE_VALUE_COUNT;
+        hasError = ++tileValueCount > AggregateFunction.MAX_TILE_VALUE_COUNT;
       }
     }
     entry.count =

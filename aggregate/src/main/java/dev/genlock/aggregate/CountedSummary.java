@@ -1,5 +1,6 @@
 package dev.genlock.aggregate;
 
+import dev.genlock.core.definition.AggregateFunction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -125,9 +126,9 @@ abstract class CountedSummary extends Summary {
   /** A tile counts as one error while it has too many values. */
   private void addTileValueCount(int row, int delta) {
     int offset = getOffset(row) + TILE_VALUE_COUNT;
-    boolean wasExceeded = words[offset] > Accumulator.MAX_TILE_VALUE_COUNT;
+    boolean wasExceeded = words[offset] > AggregateFunction.MAX_TILE_VALUE_COUNT;
     words[offset] += delta;
-    if (wasExceeded != (words[offset] > Accumulator.MAX_TILE_VALUE_COUNT)) {
+    if (wasExceeded != (words[offset] > AggregateFunction.MAX_TILE_VALUE_COUNT)) {
       addErrorCount(row, delta);
     }
   }

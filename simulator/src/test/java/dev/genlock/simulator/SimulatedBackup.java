@@ -1,10 +1,10 @@
 package dev.genlock.simulator;
 
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.image.DataVersion;
-import dev.genlock.core.image.Erasure;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.DataVersionsReply;

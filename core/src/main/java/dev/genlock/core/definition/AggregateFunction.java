@@ -46,6 +46,9 @@ public enum AggregateFunction {
    */
   DECAYED_SUM;
 
+  /** A tile with more distinct values fails a function that {@link #limitsTileValues}. */
+  public static final int MAX_TILE_VALUE_COUNT = 4096;
+
   /** Parses the name used in definition files, in any letter case. */
   @JsonCreator
   public static AggregateFunction parse(String text) {

@@ -9,6 +9,7 @@ import dev.genlock.client.FeatureReader;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.KeyBatch;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.GenerationName;
@@ -119,7 +120,11 @@ public final class Explainer {
       return requestExplainers
           .computeIfAbsent(
               requestIndex, _ -> new RequestExplainer(reader.getManifest(), requestIndex))
-          .explainValue(vector, feature, name -> keys.getRequestField(vectorIndex, name));
+          .explainValue(
+              vector,
+              feature,
+              name -> keys.getRequestField(vectorIndex, name),
+              bindingIndex -> formatKey(bindingIndex, vectorIndex));
     }
     ViewGeneration view =
         views.computeIfAbsent(
@@ -134,7 +139,8 @@ public final class Explainer {
     int featureIndex = view.definition().findFeatureIndex(info.name());
     FeatureDefinition definition = view.definition().features().get(featureIndex);
     if (view.definition().isAggregate()) {
-      return explainAggregate(view.definition(), definition, status);
+      String key = formatKey(getBindingIndex(info), vectorIndex);
+      return explainAggregate(view.definition(), definition, status, key);
     }
     if (definition.expression() == null && status == FeatureStatus.NULL) {
       return new Explanation(Reason.NULL, "column " + info.name() + " is null", null);
@@ -148,7 +154,7 @@ public final class Explainer {
 
   /** Explains a status other than STALE. It shows no event. */
   static Explanation explainAggregate(
-      ViewDefinition view, FeatureDefinition feature, FeatureStatus status) {
+      ViewDefinition view, FeatureDefinition feature, FeatureStatus status, String key) {
     Map<String, String> fields = feature.toCanonicalAggregation();
     String window = "the window of " + fields.get("window");
     return switch (status) {
@@ -162,10 +168,17 @@ public final class Explainer {
       default ->
           new Explanation(
               Reason.EXPRESSION_FAILED,
-              "the expression or filter failed on an event in %s, or an input or the result is beyond the limits of %s"
-                  .formatted(window, fields.get("function")),
+              "%s in %s of key %s, or the expression or filter failed on an event or gave NaN"
+                  .formatted(describeLimit(feature.requireAggregation().function()), window, key),
               null);
     };
+  }
+
+  private static String describeLimit(AggregateFunction function) {
+    return function.limitsTileValues()
+        ? "%s exceeds its limit of %d distinct values per step"
+            .formatted(function, AggregateFunction.MAX_TILE_VALUE_COUNT)
+        : "an input or the result of %s is out of range".formatted(function);
   }
 
   static Explanation explainExpression(String expression, FeatureStatus status, String inputs) {
@@ -253,8 +266,17 @@ public final class Explainer {
     for (int column = 0; column < reader.getKeyColumns().size(); column++) {
       values.put(reader.getKeyColumns().get(column).name(), keys.getValue(vectorIndex, column));
     }
+    return createKeyCodec(bindingIndex).encode(values);
+  }
+
+  private KeyCodec createKeyCodec(int bindingIndex) {
     ViewBinding binding = reader.getManifest().views().get(bindingIndex);
-    return KeyCodec.of(binding.getEntities(), binding.keyFields()).encode(values);
+    return KeyCodec.of(binding.getEntities(), binding.keyFields());
+  }
+
+  private String formatKey(int bindingIndex, int vectorIndex) {
+    byte[] key = encodeKey(bindingIndex, vectorIndex);
+    return GenlockException.formatValue(createKeyCodec(bindingIndex).decode(key, 0, key.length));
   }
 
   private String formatInputs(

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Explains the missing values of one request view by the arguments that their expressions name. */
@@ -44,7 +45,10 @@ final class RequestExplainer {
   }
 
   Explanation explainValue(
-      FeatureVector vector, int featureIndex, Function<String, @Nullable Object> getRequestField) {
+      FeatureVector vector,
+      int featureIndex,
+      Function<String, @Nullable Object> getRequestField,
+      IntFunction<String> formatBindingKey) {
     int feature = view.findFeatureIndex(vector.getFeatures().get(featureIndex).name());
     FeatureStatus status = vector.getStatus(featureIndex);
     List<InputValue> inputs = vector.listInputs(featureIndex);
@@ -54,7 +58,8 @@ final class RequestExplainer {
       InputValue input = inputIndex < 0 ? null : inputs.get(inputIndex);
       if (input != null && input.status() == status && status != FeatureStatus.NULL) {
         Explanation cause =
-            explainInput(input, inputIndex, vector.getEventTimeMicros(featureIndex));
+            explainInput(
+                input, inputIndex, vector.getEventTimeMicros(featureIndex), formatBindingKey);
         return new Explanation(
             cause.reason(),
             "input %s of %s: %s"
@@ -73,12 +78,10 @@ final class RequestExplainer {
         values.toString());
   }
 
-  private Explanation explainInput(InputValue input, int inputIndex, long nowMicros) {
-    ViewDefinition definition =
-        manifest
-            .views()
-            .get(manifest.getBindingIndex(inputFeatures.get(inputIndex)))
-            .getTrainedDefinition();
+  private Explanation explainInput(
+      InputValue input, int inputIndex, long nowMicros, IntFunction<String> formatBindingKey) {
+    int bindingIndex = manifest.getBindingIndex(inputFeatures.get(inputIndex));
+    ViewDefinition definition = manifest.views().get(bindingIndex).getTrainedDefinition();
     return switch (input.status()) {
       case NOT_FOUND ->
           new Explanation(
@@ -93,7 +96,8 @@ final class RequestExplainer {
                   definition
                       .features()
                       .get(definition.findFeatureIndex(inputFeatures.get(inputIndex).name())),
-                  input.status())
+                  input.status(),
+                  formatBindingKey.apply(bindingIndex))
               : new Explanation(Reason.EXPRESSION_FAILED, "its expression failed", null);
     };
   }
