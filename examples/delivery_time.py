@@ -1,6 +1,7 @@
 """Trains a delivery-time model, serves it, changes a unit, retrains, canaries, and rolls back.
 
-The cluster then rolls a bad model back by itself. Last, it changes the window of an aggregate.
+The cluster then rolls a bad model back by itself. It changes the window of an aggregate.
+If the cluster has a history node, it then trains from history, and checks the logged vectors.
 It needs scikit-learn, the genlock package, the genlock command (on PATH, or GENLOCK_COMMAND) and a
 running cluster (the local default, or GENLOCK_URL). The data is synthetic.
 """
@@ -231,6 +232,59 @@ def change_window(client, directory):
     assert count_orders(old_reader) == 3
 
 
+def monitor_features(client, directory):
+    """Trains on what was served, and finds a producer that starts to send milliseconds."""
+    try:
+        history = client.get_history_location()
+    except genlock.GenlockError as error:
+        if error.code != "NOT_FOUND":
+            raise
+        print("The remaining steps need a history node: add --history to 'genlock cluster up'.")
+        return
+    manifest = genlock.Manifest.read(directory / "model-1" / "manifest.json")
+    generator = np.random.default_rng(11)
+    orders = pd.DataFrame({"restaurant_id": range(RESTAURANT_COUNT), "distance_km": 3.0})
+
+    def write_kitchens(units_per_second):
+        rows = orders[["restaurant_id"]].assign(event_time=pd.Timestamp.now("UTC"))
+        rows["prep_seconds"] = generator.uniform(240, 1800, len(rows)) * units_per_second
+        rows["open_orders"] = generator.poisson(4, len(rows))
+        client.write_rows("kitchen_stats@1", rows)
+        return rows
+
+    print("9. Train on what the cluster served, without any file.")
+    rows = write_kitchens(1)
+    labels = orders.assign(event_time=pd.Timestamp.now("UTC"), minutes=rows["prep_seconds"] / 60)
+    baseline = directory / "baseline.json"
+    frame = genlock.build_training_set(manifest, labels, history=history, baseline_file=baseline)
+    assert np.array_equal(frame["kitchen:prep_time"], rows["prep_seconds"])
+    RandomForestRegressor(5).fit(frame[list(manifest.feature_names)], frame["minutes"])
+
+    print("10. Log the served vectors, and find those of one request.")
+    deployment = f"monitored_{time.time_ns()}"  # Each run has a log of its own.
+    client.promote_manifest(deployment, manifest)
+    client.set_log_sample(deployment, 1)
+    reader = client.open_reader(deployment, manifest)
+    reader.get_vectors(orders, request_id="order-1")
+    vector = client.get_logged_reads(deployment, "order-1")[0]["vectors"][7]
+    print(f"  order-1 received {vector['values']} for {vector['keys']}")
+    assert vector["values"][0] == rows["prep_seconds"][7]
+    drift = client.measure_drift(deployment, baseline=baseline, save_baseline=True)
+    assert drift["drifted_feature_count"] == 0
+
+    print("11. Let the producer send milliseconds. Serving still equals training, but drifts.")
+    write_kitchens(1000)
+    reader.get_vectors(orders, request_id="order-2")
+    skew = client.check_skew(deployment)
+    print(f"  {skew['mismatch_count']} of {skew['checked_vector_count']} vectors have skew.")
+    assert (skew["mismatch_count"], skew["checked_vector_count"]) == (0, 2 * RESTAURANT_COUNT)
+    features = client.measure_drift(deployment)["features"]
+    for feature in features:
+        print(f"  {feature['name']} has a population stability index of {feature['psi']:.2f}.")
+    assert [feature["name"] for feature in features if feature["drifted"]] == ["kitchen:prep_time"]
+    client.set_log_sample(deployment, 0)
+
+
 def wait_until_revoked(server, requests):
     """A revocation takes effect within 5 s."""
     deadline = time.monotonic() + 5
@@ -250,3 +304,4 @@ if __name__ == "__main__":
     with genlock.connect() as client, tempfile.TemporaryDirectory() as directory:
         run_example(client, Path(directory))
         change_window(client, Path(directory))
+        monitor_features(client, Path(directory))

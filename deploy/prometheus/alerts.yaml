@@ -74,6 +74,15 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the rows read are stale"}
+      - alert: GenlockSkew
+        expr: max by (deployment) (genlock_skew_mismatched_vectors) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.deployment }} was served values that training does not compute"}
+      - alert: GenlockDrift
+        expr: max by (deployment, feature) (genlock_drift_psi) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The values of {{ $labels.feature }} in {{ $labels.deployment }} have drifted"}
       - alert: GenlockCertificateExpiring
         expr: genlock_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -15,7 +15,8 @@ def _isolate_environment():
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), "--registry-nodes=1")
+    directory = tmp_path_factory.mktemp("cluster")
+    cluster = LocalCluster(directory, "--registry-nodes=1", f"--history={directory / 'history'}")
     cluster.start()
     yield cluster
     cluster.stop()

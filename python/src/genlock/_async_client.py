@@ -8,7 +8,7 @@ from typing import Any, Literal, Self, Unpack
 
 import pandas as pd
 
-from genlock import _rollouts, _status
+from genlock import _logs, _rollouts, _status
 from genlock._batch import BatchLayout, FeatureBatch
 from genlock._connection import Connection
 from genlock._data_versions import (
@@ -23,6 +23,7 @@ from genlock._errors import GenlockError, create_argument_error
 from genlock._inputs import Columns
 from genlock._keys import KeyEncoder
 from genlock._loads import LoadData, LoadOptions, LoadResult, load_rows
+from genlock._logs import DEFAULT_QUERY_TIMEOUT
 from genlock._manifest import Manifest, collect_fingerprints
 from genlock._proto import feature_service_pb2 as messages
 from genlock._rollouts import (
@@ -63,6 +64,7 @@ class AsyncFeatureReader:
         entities: Columns,
         *,
         request: Mapping[str, Any] | None = None,
+        request_id: str | None = None,
         explain: bool = False,
         timeout: float = DEFAULT_READ_TIMEOUT,
     ) -> FeatureBatch:
@@ -70,6 +72,10 @@ class AsyncFeatureReader:
         message = self._key_encoder.encode_request(entities, request)
         if explain:
             message.explain = True
+        if request_id is not None:
+            if not isinstance(request_id, str) or not request_id:
+                raise create_argument_error(f"request_id is {request_id!r:.80}; expected a string")
+            message.request_id = request_id
         index = entities.index if isinstance(entities, pd.DataFrame) else None
         may_use_http = self._serves_http_reads
         while (send_time := time.monotonic()) < deadline:
@@ -311,6 +317,41 @@ class AsyncClient:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> list[Feature]:
         return await _status.list_features(self._connection, search, unused, timeout)
+
+    async def get_history_location(self, *, timeout: float = DEFAULT_TIMEOUT) -> str:
+        return await _logs.get_history_location(self._connection, timeout)
+
+    async def set_log_sample(
+        self, deployment: str, sample: float, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        return await _logs.set_log_sample(self._connection, deployment, sample, timeout)
+
+    async def get_logged_reads(
+        self, deployment: str, request_id: str, *, timeout: float = DEFAULT_QUERY_TIMEOUT
+    ) -> list[dict[str, Any]]:
+        return await _logs.get_logged_reads(self._connection, deployment, request_id, timeout)
+
+    async def check_skew(
+        self,
+        deployment: str,
+        *,
+        since: timedelta | str = "1h",
+        timeout: float = DEFAULT_QUERY_TIMEOUT,
+    ) -> dict[str, Any]:
+        return await _logs.check_skew(self._connection, deployment, since, timeout)
+
+    async def measure_drift(
+        self,
+        deployment: str,
+        *,
+        since: timedelta | str = "1h",
+        baseline: str | os.PathLike[str] | None = None,
+        save_baseline: bool = False,
+        timeout: float = DEFAULT_QUERY_TIMEOUT,
+    ) -> dict[str, Any]:
+        return await _logs.measure_drift(
+            self._connection, deployment, since, baseline, save_baseline, timeout
+        )
 
     async def roll_back_deployment(
         self,

@@ -17,6 +17,7 @@ from genlock._data_versions import DEFAULT_ROLLBACK_TIMEOUT, DataVersion, Source
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity
 from genlock._inputs import Columns
 from genlock._loads import LoadData, LoadOptions, LoadResult
+from genlock._logs import DEFAULT_QUERY_TIMEOUT
 from genlock._manifest import Manifest
 from genlock._rollouts import (
     DEFAULT_APPLY_TIMEOUT,
@@ -60,6 +61,7 @@ class FeatureReader:
         entities: Columns,
         *,
         request: Mapping[str, Any] | None = None,
+        request_id: str | None = None,
         explain: bool = False,
         timeout: float = DEFAULT_READ_TIMEOUT,
     ) -> FeatureBatch:
@@ -71,11 +73,14 @@ class FeatureReader:
                 a single value stands for all entities.
             request: The keys and request fields that ``entities`` lacks, each with one value for
                 all entities.
+            request_id: Names the read in the feature log.
             explain: Fills the result's ``explanations``, for up to 100 entities.
             timeout: In seconds. It includes repeating a read whose response outlived its lease.
         """
         return _run_coroutine(
-            self._reader.get_vectors(entities, request=request, explain=explain, timeout=timeout)
+            self._reader.get_vectors(
+                entities, request=request, request_id=request_id, explain=explain, timeout=timeout
+            )
         )
 
     def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
@@ -407,6 +412,60 @@ class Client:
         """
         return _run_coroutine(
             self._client.list_features(search=search, unused=unused, timeout=timeout)
+        )
+
+    def get_history_location(self, *, timeout: float = DEFAULT_TIMEOUT) -> str:
+        """Returns where the history node writes, or raises NOT_FOUND if there is none."""
+        return _run_coroutine(self._client.get_history_location(timeout=timeout))
+
+    def set_log_sample(
+        self, deployment: str, sample: float, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        """Logs the share ``sample`` of the deployment's requests to the history node."""
+        return _run_coroutine(self._client.set_log_sample(deployment, sample, timeout=timeout))
+
+    def get_logged_reads(
+        self, deployment: str, request_id: str, *, timeout: float = DEFAULT_QUERY_TIMEOUT
+    ) -> list[dict[str, Any]]:
+        """Returns what a request received, as ``genlock log get`` does, or raises NOT_FOUND."""
+        return _run_coroutine(
+            self._client.get_logged_reads(deployment, request_id, timeout=timeout)
+        )
+
+    def check_skew(
+        self,
+        deployment: str,
+        *,
+        since: timedelta | str = "1h",
+        timeout: float = DEFAULT_QUERY_TIMEOUT,
+    ) -> dict[str, Any]:
+        """Recomputes logged vectors from the history. ``mismatch_count`` should be 0."""
+        return _run_coroutine(self._client.check_skew(deployment, since=since, timeout=timeout))
+
+    def measure_drift(
+        self,
+        deployment: str,
+        *,
+        since: timedelta | str = "1h",
+        baseline: str | os.PathLike[str] | None = None,
+        save_baseline: bool = False,
+        timeout: float = DEFAULT_QUERY_TIMEOUT,
+    ) -> dict[str, Any]:
+        """Compares the distribution of each logged feature with a reference.
+
+        Args:
+            baseline: The ``baseline_file`` of a training set. Default: the saved one, or else the
+                reads before ``since``, or else the older half of the reads.
+            save_baseline: Keeps ``baseline`` for later calls and for the metrics.
+        """
+        return _run_coroutine(
+            self._client.measure_drift(
+                deployment,
+                since=since,
+                baseline=baseline,
+                save_baseline=save_baseline,
+                timeout=timeout,
+            )
         )
 
     def roll_back_deployment(

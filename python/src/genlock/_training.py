@@ -1,6 +1,7 @@
 """Training sets. The join runs in the ``genlock`` command, which has serving's transform code."""
 
 import os
+import shutil
 import tempfile
 import warnings
 from collections.abc import Mapping, Sequence
@@ -28,6 +29,8 @@ def build_training_set(
     sources: Mapping[str, _Path | Sequence[_Path] | pd.DataFrame] | None = None,
     *,
     history: _Path | None = None,
+    from_log: str | None = None,
+    baseline_file: _Path | None = None,
     snapshots: Mapping[str, _Path | Sequence[_Path]] | None = None,
     corrections: Mapping[str, _Path | Sequence[_Path]] | None = None,
     time_column: str = "event_time",
@@ -49,6 +52,9 @@ def build_training_set(
             a directory, a glob, a list of these, or a DataFrame.
         history: The directory or ``s3://`` location of a history node, for the sources that have
             no files. A label that it does not cover is INCOMPLETE.
+        from_log: A deployment whose logged vectors in ``history`` are joined instead, by the
+            column ``request_id`` and the keys that ``entity_frame`` has.
+        baseline_file: Receives the distributions of the features, for ``measure_drift``.
         snapshots: By source generation, the file, directory or glob of each replace load. A key
             such as ``restaurant_stats@1@2027-01-07T00:00:00Z`` also states the as-of time.
         corrections: By source generation, the files of the rows that were written with
@@ -73,9 +79,10 @@ def build_training_set(
     with tempfile.TemporaryDirectory(prefix="genlock-") as temporary_name:
         directory = Path(temporary_name)
         manifest.write(directory / "manifest.json")
-        entity_columns = convert_columns(
-            entity_frame, [*manifest.key_names, *manifest.request_field_names, time_column]
-        )
+        names = [*manifest.key_names, *manifest.request_field_names, time_column]
+        if from_log is not None:
+            names = ["request_id", *(name for name in manifest.key_names if name in entity_frame)]
+        entity_columns = convert_columns(entity_frame, names)
         pq.write_table(pa.table(entity_columns), directory / "entity_frame")
         arguments = [
             f"--manifest={directory / 'manifest.json'}",
@@ -91,6 +98,7 @@ def build_training_set(
                 rows = path
             arguments += [f"--source={source}={pattern}" for pattern in list_patterns(rows)]
         arguments += [f"--history={os.fspath(history)}"] if history is not None else []
+        arguments += [f"--from-log={from_log}"] if from_log is not None else []
         for source, files in (snapshots or {}).items():
             arguments += [f"--snapshot={source}={pattern}" for pattern in list_patterns(files)]
         for source, files in (corrections or {}).items():
@@ -111,6 +119,8 @@ def build_training_set(
         for line in process.stderr.splitlines():
             if line.startswith("warning: "):
                 warnings.warn(line.removeprefix("warning: "), stacklevel=2)
+        if baseline_file is not None:
+            shutil.copyfile(directory / "output.baseline.json", baseline_file)
         table = pq.read_table(directory / "output.parquet", read_dictionary=status_names)
     added = convert_table(table.select(added_names))
     for name in status_names:

@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n$genlock/_proto/feature_service.proto\x12\ngenlock.v1\"P\n\x06Values\x12\x0c\n\x04type\x18\x01 \x01(\t\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x14\n\x0c\x64\x61ta_offsets\x18\x03 \x01(\x0c\x12\x14\n\x0clist_offsets\x18\x04 \x01(\x0c\"I\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x06values\x18\x02 \x01(\x0b\x32\x12.genlock.v1.Values\x12\r\n\x05nulls\x18\x03 \x01(\x0c\"\xb8\x01\n\x08ReaderId\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x13\n\x0bmanifest_id\x18\x02 \x01(\t\x12\x10\n\x08\x66\x65\x61tures\x18\x03 \x03(\t\x12<\n\x0c\x66ingerprints\x18\x04 \x03(\x0b\x32&.genlock.v1.ReaderId.FingerprintsEntry\x1a\x33\n\x11\x46ingerprintsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"r\n\x15\x44\x65scribeReaderRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x15\n\rmanifest_json\x18\x02 \x01(\t\x12\x1c\n\x14\x61\x63tive_manifest_only\x18\x03 \x01(\x08\"\xf7\x02\n\x16\x44\x65scribeReaderResponse\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.DescribeReaderResponse.Key\x12<\n\x08\x66\x65\x61tures\x18\x02 \x03(\x0b\x32*.genlock.v1.DescribeReaderResponse.Feature\x12\x1a\n\x12\x61\x63tive_manifest_id\x18\x03 \x01(\t\x12\x19\n\x11serves_http_reads\x18\x04 \x01(\x08\x12>\n\x0erequest_fields\x18\x05 \x03(\x0b\x32&.genlock.v1.DescribeReaderResponse.Key\x12\x14\n\x0c\x61\x63tive_model\x18\x06 \x01(\t\x1a!\n\x03Key\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x1a\x39\n\x07\x46\x65\x61ture\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x12\n\nview_index\x18\x03 \x01(\r\"\xad\x01\n\x11GetVectorsRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x14\n\x0cvector_count\x18\x02 \x01(\r\x12 \n\x04keys\x18\x03 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x65xplain\x18\x04 \x01(\x08\x12)\n\rshared_values\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Column\"\xb8\x02\n\x12GetVectorsResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x14\n\x0clease_micros\x18\x02 \x01(\x04\x12\x13\n\x0bgenerations\x18\x03 \x03(\r\x12\x10\n\x08statuses\x18\x04 \x01(\x0c\x12\"\n\x06values\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Values\x12\x13\n\x0b\x65vent_times\x18\x06 \x01(\x0c\x12@\n\x0c\x65xplanations\x18\x07 \x03(\x0b\x32*.genlock.v1.GetVectorsResponse.Explanation\x1a[\n\x0b\x45xplanation\x12\x14\n\x0cvector_index\x18\x01 \x01(\r\x12\x15\n\rfeature_index\x18\x02 \x01(\r\x12\x0e\n\x06reason\x18\x03 \x01(\t\x12\x0f\n\x07message\x18\x04 \x01(\t\"\x92\x02\n\x10WriteRowsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x15\n\x08revision\x18\x03 \x01(\tH\x00\x88\x01\x01\x12\x11\n\trow_count\x18\x04 \x01(\r\x12#\n\x07\x63olumns\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x64ry_run\x18\x06 \x01(\x08\x12\x11\n\toverwrite\x18\x07 \x01(\x08\x12\x12\n\nrecord_key\x18\n \x01(\x08\x12\x1a\n\x12prepare_correction\x18\x0c \x01(\x08\x12\x18\n\x10\x63orrection_token\x18\r \x01(\tB\x0b\n\t_revisionJ\x04\x08\x08\x10\tJ\x04\x08\t\x10\nJ\x04\x08\x0b\x10\x0c\"|\n\x11WriteRowsResponse\x12\x11\n\trow_count\x18\x01 \x01(\r\x12\x1c\n\x14superseded_row_count\x18\x02 \x01(\r\x12\x16\n\x0erow_identities\x18\x03 \x03(\x0c\x12\x18\n\x10\x63orrection_token\x18\x05 \x01(\tJ\x04\x08\x04\x10\x05\"\xec\x01\n\x10\x45raseKeysRequest\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.EraseKeysRequest.KeysEntry\x12\x0c\n\x04wait\x18\x02 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x1a\x17\n\x07KeyList\x12\x0c\n\x04keys\x18\x01 \x03(\t\x1aQ\n\tKeysEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x33\n\x05value\x18\x02 \x01(\x0b\x32$.genlock.v1.EraseKeysRequest.KeyList:\x02\x38\x01\"\xc1\x01\n\x11\x45raseKeysResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x13\n\x0btime_micros\x18\x02 \x01(\x03\x12@\n\nkey_counts\x18\x03 \x03(\x0b\x32,.genlock.v1.EraseKeysResponse.KeyCountsEntry\x12\x14\n\x0cpending_work\x18\x04 \x01(\t\x1a\x30\n\x0eKeyCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"=\n\x17ListDataVersionsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\"\xe7\x02\n\x18ListDataVersionsResponse\x12>\n\x08versions\x18\x01 \x03(\x0b\x32,.genlock.v1.ListDataVersionsResponse.Version\x1a\x8a\x02\n\x07Version\x12\x0f\n\x07version\x18\x01 \x01(\r\x12\r\n\x05state\x18\x02 \x01(\t\x12\x18\n\x0btime_micros\x18\x03 \x01(\x03H\x00\x88\x01\x01\x12\x13\n\x06\x63\x61ller\x18\x04 \x01(\tH\x01\x88\x01\x01\x12\r\n\x05\x66iles\x18\x05 \x03(\t\x12\x16\n\trow_count\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x19\n\x0c\x61s_of_micros\x18\x07 \x01(\x03H\x03\x88\x01\x01\x12\x1e\n\x11\x65xpires_at_micros\x18\x08 \x01(\x03H\x04\x88\x01\x01\x42\x0e\n\x0c_time_microsB\t\n\x07_callerB\x0c\n\n_row_countB\x0f\n\r_as_of_microsB\x14\n\x12_expires_at_micros\"}\n\x15RollBackSourceRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x0f\n\x02to\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x0f\n\x07\x64ry_run\x18\x04 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x05 \x01(\tB\x05\n\x03_to\"\xaf\x01\n\x16RollBackSourceResponse\x12\x42\n\x08versions\x18\x01 \x03(\x0b\x32\x30.genlock.v1.RollBackSourceResponse.VersionsEntry\x12\x0e\n\x06served\x18\x02 \x01(\x08\x12\x10\n\x08warnings\x18\x03 \x03(\t\x1a/\n\rVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"+\n\x14\x43\x61ncelReshardRequest\x12\x13\n\x0bkeyspace_id\x18\x01 \x01(\r\"&\n\x15\x43\x61ncelReshardResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04*\xdf\x01\n\rFeatureStatus\x12\x1e\n\x1a\x46\x45\x41TURE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n\x16\x46\x45\x41TURE_STATUS_PRESENT\x10\x01\x12\x17\n\x13\x46\x45\x41TURE_STATUS_NULL\x10\x02\x12\x1c\n\x18\x46\x45\x41TURE_STATUS_NOT_FOUND\x10\x03\x12\x18\n\x14\x46\x45\x41TURE_STATUS_STALE\x10\x04\x12\"\n\x1e\x46\x45\x41TURE_STATUS_TRANSFORM_ERROR\x10\x05\x12\x1d\n\x19\x46\x45\x41TURE_STATUS_INCOMPLETE\x10\x06\x32\xa7\x05\n\x0e\x46\x65\x61tureService\x12W\n\x0e\x44\x65scribeReader\x12!.genlock.v1.DescribeReaderRequest\x1a\".genlock.v1.DescribeReaderResponse\x12K\n\nGetVectors\x12\x1d.genlock.v1.GetVectorsRequest\x1a\x1e.genlock.v1.GetVectorsResponse\x12H\n\tWriteRows\x12\x1c.genlock.v1.WriteRowsRequest\x1a\x1d.genlock.v1.WriteRowsResponse\x12M\n\x0eWriteKeyedRows\x12\x1c.genlock.v1.WriteRowsRequest\x1a\x1d.genlock.v1.WriteRowsResponse\x12H\n\tEraseKeys\x12\x1c.genlock.v1.EraseKeysRequest\x1a\x1d.genlock.v1.EraseKeysResponse\x12]\n\x10ListDataVersions\x12#.genlock.v1.ListDataVersionsRequest\x1a$.genlock.v1.ListDataVersionsResponse\x12W\n\x0eRollBackSource\x12!.genlock.v1.RollBackSourceRequest\x1a\".genlock.v1.RollBackSourceResponse\x12T\n\rCancelReshard\x12 .genlock.v1.CancelReshardRequest\x1a!.genlock.v1.CancelReshardResponseB\x1a\n\x16\x64\x65v.genlock.gateway.v1P\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n$genlock/_proto/feature_service.proto\x12\ngenlock.v1\"P\n\x06Values\x12\x0c\n\x04type\x18\x01 \x01(\t\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x14\n\x0c\x64\x61ta_offsets\x18\x03 \x01(\x0c\x12\x14\n\x0clist_offsets\x18\x04 \x01(\x0c\"I\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x06values\x18\x02 \x01(\x0b\x32\x12.genlock.v1.Values\x12\r\n\x05nulls\x18\x03 \x01(\x0c\"\xb8\x01\n\x08ReaderId\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x13\n\x0bmanifest_id\x18\x02 \x01(\t\x12\x10\n\x08\x66\x65\x61tures\x18\x03 \x03(\t\x12<\n\x0c\x66ingerprints\x18\x04 \x03(\x0b\x32&.genlock.v1.ReaderId.FingerprintsEntry\x1a\x33\n\x11\x46ingerprintsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"r\n\x15\x44\x65scribeReaderRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x15\n\rmanifest_json\x18\x02 \x01(\t\x12\x1c\n\x14\x61\x63tive_manifest_only\x18\x03 \x01(\x08\"\xf7\x02\n\x16\x44\x65scribeReaderResponse\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.DescribeReaderResponse.Key\x12<\n\x08\x66\x65\x61tures\x18\x02 \x03(\x0b\x32*.genlock.v1.DescribeReaderResponse.Feature\x12\x1a\n\x12\x61\x63tive_manifest_id\x18\x03 \x01(\t\x12\x19\n\x11serves_http_reads\x18\x04 \x01(\x08\x12>\n\x0erequest_fields\x18\x05 \x03(\x0b\x32&.genlock.v1.DescribeReaderResponse.Key\x12\x14\n\x0c\x61\x63tive_model\x18\x06 \x01(\t\x1a!\n\x03Key\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x1a\x39\n\x07\x46\x65\x61ture\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x12\n\nview_index\x18\x03 \x01(\r\"\xc1\x01\n\x11GetVectorsRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x14\n\x0cvector_count\x18\x02 \x01(\r\x12 \n\x04keys\x18\x03 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x65xplain\x18\x04 \x01(\x08\x12)\n\rshared_values\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x12\n\nrequest_id\x18\x06 \x01(\t\"\xb8\x02\n\x12GetVectorsResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x14\n\x0clease_micros\x18\x02 \x01(\x04\x12\x13\n\x0bgenerations\x18\x03 \x03(\r\x12\x10\n\x08statuses\x18\x04 \x01(\x0c\x12\"\n\x06values\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Values\x12\x13\n\x0b\x65vent_times\x18\x06 \x01(\x0c\x12@\n\x0c\x65xplanations\x18\x07 \x03(\x0b\x32*.genlock.v1.GetVectorsResponse.Explanation\x1a[\n\x0b\x45xplanation\x12\x14\n\x0cvector_index\x18\x01 \x01(\r\x12\x15\n\rfeature_index\x18\x02 \x01(\r\x12\x0e\n\x06reason\x18\x03 \x01(\t\x12\x0f\n\x07message\x18\x04 \x01(\t\"\x92\x02\n\x10WriteRowsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x15\n\x08revision\x18\x03 \x01(\tH\x00\x88\x01\x01\x12\x11\n\trow_count\x18\x04 \x01(\r\x12#\n\x07\x63olumns\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x64ry_run\x18\x06 \x01(\x08\x12\x11\n\toverwrite\x18\x07 \x01(\x08\x12\x12\n\nrecord_key\x18\n \x01(\x08\x12\x1a\n\x12prepare_correction\x18\x0c \x01(\x08\x12\x18\n\x10\x63orrection_token\x18\r \x01(\tB\x0b\n\t_revisionJ\x04\x08\x08\x10\tJ\x04\x08\t\x10\nJ\x04\x08\x0b\x10\x0c\"|\n\x11WriteRowsResponse\x12\x11\n\trow_count\x18\x01 \x01(\r\x12\x1c\n\x14superseded_row_count\x18\x02 \x01(\r\x12\x16\n\x0erow_identities\x18\x03 \x03(\x0c\x12\x18\n\x10\x63orrection_token\x18\x05 \x01(\tJ\x04\x08\x04\x10\x05\"\xec\x01\n\x10\x45raseKeysRequest\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.EraseKeysRequest.KeysEntry\x12\x0c\n\x04wait\x18\x02 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x1a\x17\n\x07KeyList\x12\x0c\n\x04keys\x18\x01 \x03(\t\x1aQ\n\tKeysEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x33\n\x05value\x18\x02 \x01(\x0b\x32$.genlock.v1.EraseKeysRequest.KeyList:\x02\x38\x01\"\xc1\x01\n\x11\x45raseKeysResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x13\n\x0btime_micros\x18\x02 \x01(\x03\x12@\n\nkey_counts\x18\x03 \x03(\x0b\x32,.genlock.v1.EraseKeysResponse.KeyCountsEntry\x12\x14\n\x0cpending_work\x18\x04 \x01(\t\x1a\x30\n\x0eKeyCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"=\n\x17ListDataVersionsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\"\xe7\x02\n\x18ListDataVersionsResponse\x12>\n\x08versions\x18\x01 \x03(\x0b\x32,.genlock.v1.ListDataVersionsResponse.Version\x1a\x8a\x02\n\x07Version\x12\x0f\n\x07version\x18\x01 \x01(\r\x12\r\n\x05state\x18\x02 \x01(\t\x12\x18\n\x0btime_micros\x18\x03 \x01(\x03H\x00\x88\x01\x01\x12\x13\n\x06\x63\x61ller\x18\x04 \x01(\tH\x01\x88\x01\x01\x12\r\n\x05\x66iles\x18\x05 \x03(\t\x12\x16\n\trow_count\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x19\n\x0c\x61s_of_micros\x18\x07 \x01(\x03H\x03\x88\x01\x01\x12\x1e\n\x11\x65xpires_at_micros\x18\x08 \x01(\x03H\x04\x88\x01\x01\x42\x0e\n\x0c_time_microsB\t\n\x07_callerB\x0c\n\n_row_countB\x0f\n\r_as_of_microsB\x14\n\x12_expires_at_micros\"}\n\x15RollBackSourceRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x0f\n\x02to\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x0f\n\x07\x64ry_run\x18\x04 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x05 \x01(\tB\x05\n\x03_to\"\xaf\x01\n\x16RollBackSourceResponse\x12\x42\n\x08versions\x18\x01 \x03(\x0b\x32\x30.genlock.v1.RollBackSourceResponse.VersionsEntry\x12\x0e\n\x06served\x18\x02 \x01(\x08\x12\x10\n\x08warnings\x18\x03 \x03(\t\x1a/\n\rVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"+\n\x14\x43\x61ncelReshardRequest\x12\x13\n\x0bkeyspace_id\x18\x01 \x01(\r\"&\n\x15\x43\x61ncelReshardResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04*\xdf\x01\n\rFeatureStatus\x12\x1e\n\x1a\x46\x45\x41TURE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n\x16\x46\x45\x41TURE_STATUS_PRESENT\x10\x01\x12\x17\n\x13\x46\x45\x41TURE_STATUS_NULL\x10\x02\x12\x1c\n\x18\x46\x45\x41TURE_STATUS_NOT_FOUND\x10\x03\x12\x18\n\x14\x46\x45\x41TURE_STATUS_STALE\x10\x04\x12\"\n\x1e\x46\x45\x41TURE_STATUS_TRANSFORM_ERROR\x10\x05\x12\x1d\n\x19\x46\x45\x41TURE_STATUS_INCOMPLETE\x10\x06\x32\xa7\x05\n\x0e\x46\x65\x61tureService\x12W\n\x0e\x44\x65scribeReader\x12!.genlock.v1.DescribeReaderRequest\x1a\".genlock.v1.DescribeReaderResponse\x12K\n\nGetVectors\x12\x1d.genlock.v1.GetVectorsRequest\x1a\x1e.genlock.v1.GetVectorsResponse\x12H\n\tWriteRows\x12\x1c.genlock.v1.WriteRowsRequest\x1a\x1d.genlock.v1.WriteRowsResponse\x12M\n\x0eWriteKeyedRows\x12\x1c.genlock.v1.WriteRowsRequest\x1a\x1d.genlock.v1.WriteRowsResponse\x12H\n\tEraseKeys\x12\x1c.genlock.v1.EraseKeysRequest\x1a\x1d.genlock.v1.EraseKeysResponse\x12]\n\x10ListDataVersions\x12#.genlock.v1.ListDataVersionsRequest\x1a$.genlock.v1.ListDataVersionsResponse\x12W\n\x0eRollBackSource\x12!.genlock.v1.RollBackSourceRequest\x1a\".genlock.v1.RollBackSourceResponse\x12T\n\rCancelReshard\x12 .genlock.v1.CancelReshardRequest\x1a!.genlock.v1.CancelReshardResponseB\x1a\n\x16\x64\x65v.genlock.gateway.v1P\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -30,8 +30,8 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_options = b'8\001'
   _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._options = None
   _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_options = b'8\001'
-  _globals['_FEATURESTATUS']._serialized_start=3035
-  _globals['_FEATURESTATUS']._serialized_end=3258
+  _globals['_FEATURESTATUS']._serialized_start=3055
+  _globals['_FEATURESTATUS']._serialized_end=3278
   _globals['_VALUES']._serialized_start=52
   _globals['_VALUES']._serialized_end=132
   _globals['_COLUMN']._serialized_start=134
@@ -49,41 +49,41 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_DESCRIBEREADERRESPONSE_FEATURE']._serialized_start=831
   _globals['_DESCRIBEREADERRESPONSE_FEATURE']._serialized_end=888
   _globals['_GETVECTORSREQUEST']._serialized_start=891
-  _globals['_GETVECTORSREQUEST']._serialized_end=1064
-  _globals['_GETVECTORSRESPONSE']._serialized_start=1067
-  _globals['_GETVECTORSRESPONSE']._serialized_end=1379
-  _globals['_GETVECTORSRESPONSE_EXPLANATION']._serialized_start=1288
-  _globals['_GETVECTORSRESPONSE_EXPLANATION']._serialized_end=1379
-  _globals['_WRITEROWSREQUEST']._serialized_start=1382
-  _globals['_WRITEROWSREQUEST']._serialized_end=1656
-  _globals['_WRITEROWSRESPONSE']._serialized_start=1658
-  _globals['_WRITEROWSRESPONSE']._serialized_end=1782
-  _globals['_ERASEKEYSREQUEST']._serialized_start=1785
-  _globals['_ERASEKEYSREQUEST']._serialized_end=2021
-  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_start=1915
-  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_end=1938
-  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_start=1940
-  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_end=2021
-  _globals['_ERASEKEYSRESPONSE']._serialized_start=2024
-  _globals['_ERASEKEYSRESPONSE']._serialized_end=2217
-  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_start=2169
-  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_end=2217
-  _globals['_LISTDATAVERSIONSREQUEST']._serialized_start=2219
-  _globals['_LISTDATAVERSIONSREQUEST']._serialized_end=2280
-  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_start=2283
-  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_end=2642
-  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_start=2376
-  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_end=2642
-  _globals['_ROLLBACKSOURCEREQUEST']._serialized_start=2644
-  _globals['_ROLLBACKSOURCEREQUEST']._serialized_end=2769
-  _globals['_ROLLBACKSOURCERESPONSE']._serialized_start=2772
-  _globals['_ROLLBACKSOURCERESPONSE']._serialized_end=2947
-  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_start=2900
-  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_end=2947
-  _globals['_CANCELRESHARDREQUEST']._serialized_start=2949
-  _globals['_CANCELRESHARDREQUEST']._serialized_end=2992
-  _globals['_CANCELRESHARDRESPONSE']._serialized_start=2994
-  _globals['_CANCELRESHARDRESPONSE']._serialized_end=3032
-  _globals['_FEATURESERVICE']._serialized_start=3261
-  _globals['_FEATURESERVICE']._serialized_end=3940
+  _globals['_GETVECTORSREQUEST']._serialized_end=1084
+  _globals['_GETVECTORSRESPONSE']._serialized_start=1087
+  _globals['_GETVECTORSRESPONSE']._serialized_end=1399
+  _globals['_GETVECTORSRESPONSE_EXPLANATION']._serialized_start=1308
+  _globals['_GETVECTORSRESPONSE_EXPLANATION']._serialized_end=1399
+  _globals['_WRITEROWSREQUEST']._serialized_start=1402
+  _globals['_WRITEROWSREQUEST']._serialized_end=1676
+  _globals['_WRITEROWSRESPONSE']._serialized_start=1678
+  _globals['_WRITEROWSRESPONSE']._serialized_end=1802
+  _globals['_ERASEKEYSREQUEST']._serialized_start=1805
+  _globals['_ERASEKEYSREQUEST']._serialized_end=2041
+  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_start=1935
+  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_end=1958
+  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_start=1960
+  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_end=2041
+  _globals['_ERASEKEYSRESPONSE']._serialized_start=2044
+  _globals['_ERASEKEYSRESPONSE']._serialized_end=2237
+  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_start=2189
+  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_end=2237
+  _globals['_LISTDATAVERSIONSREQUEST']._serialized_start=2239
+  _globals['_LISTDATAVERSIONSREQUEST']._serialized_end=2300
+  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_start=2303
+  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_end=2662
+  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_start=2396
+  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_end=2662
+  _globals['_ROLLBACKSOURCEREQUEST']._serialized_start=2664
+  _globals['_ROLLBACKSOURCEREQUEST']._serialized_end=2789
+  _globals['_ROLLBACKSOURCERESPONSE']._serialized_start=2792
+  _globals['_ROLLBACKSOURCERESPONSE']._serialized_end=2967
+  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_start=2920
+  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_end=2967
+  _globals['_CANCELRESHARDREQUEST']._serialized_start=2969
+  _globals['_CANCELRESHARDREQUEST']._serialized_end=3012
+  _globals['_CANCELRESHARDRESPONSE']._serialized_start=3014
+  _globals['_CANCELRESHARDRESPONSE']._serialized_end=3052
+  _globals['_FEATURESERVICE']._serialized_start=3281
+  _globals['_FEATURESERVICE']._serialized_end=3960
 # @@protoc_insertion_point(module_scope)

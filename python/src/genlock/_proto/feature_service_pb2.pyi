@@ -107,18 +107,20 @@ class DescribeReaderResponse(_message.Message):
     def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ..., serves_http_reads: bool = ..., request_fields: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., active_model: _Optional[str] = ...) -> None: ...
 
 class GetVectorsRequest(_message.Message):
-    __slots__ = ("reader", "vector_count", "keys", "explain", "shared_values")
+    __slots__ = ("reader", "vector_count", "keys", "explain", "shared_values", "request_id")
     READER_FIELD_NUMBER: _ClassVar[int]
     VECTOR_COUNT_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     EXPLAIN_FIELD_NUMBER: _ClassVar[int]
     SHARED_VALUES_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     reader: ReaderId
     vector_count: int
     keys: _containers.RepeatedCompositeFieldContainer[Column]
     explain: bool
     shared_values: _containers.RepeatedCompositeFieldContainer[Column]
-    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., vector_count: _Optional[int] = ..., keys: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., explain: bool = ..., shared_values: _Optional[_Iterable[_Union[Column, _Mapping]]] = ...) -> None: ...
+    request_id: str
+    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., vector_count: _Optional[int] = ..., keys: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., explain: bool = ..., shared_values: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., request_id: _Optional[str] = ...) -> None: ...
 
 class GetVectorsResponse(_message.Message):
     __slots__ = ("epoch", "lease_micros", "generations", "statuses", "values", "event_times", "explanations")

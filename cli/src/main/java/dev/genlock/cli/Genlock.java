@@ -22,6 +22,9 @@ import dev.genlock.cli.definition.PlanCommand;
 import dev.genlock.cli.definition.ValidateCommand;
 import dev.genlock.cli.erasure.EraseCommand;
 import dev.genlock.cli.erasure.ErasuresCommand;
+import dev.genlock.cli.log.DriftCommand;
+import dev.genlock.cli.log.LogCommand;
+import dev.genlock.cli.log.SkewCommand;
 import dev.genlock.cli.rollout.AdmitCommand;
 import dev.genlock.cli.rollout.DeploymentCommand;
 import dev.genlock.cli.rollout.ManifestCommand;
@@ -98,6 +101,9 @@ public final class Genlock {
           StatusCommand.class,
           HistoryCommand.class,
           FeatureCommand.class,
+          LogCommand.class,
+          SkewCommand.class,
+          DriftCommand.class,
           DiffCommand.class,
           GenerationCommand.class,
           DeploymentCommand.class,

@@ -43,6 +43,7 @@ public final class FeatureBatch {
     RequestRows computed =
         plan.readPlan.hasRequestViews() ? new RequestRows(call, plan, rowStatuses) : null;
     this.requestRows = computed;
+    call.requestRows = computed;
     this.storedLookupCount = call.lookupsByVector.length;
     this.lookupsByVector = computed == null ? call.lookupsByVector : computed.lookupsByVector;
     this.rowOffsets = computed == null ? call.rowOffsets : computed.rowOffsets;

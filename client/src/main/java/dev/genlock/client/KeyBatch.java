@@ -1,6 +1,8 @@
 package dev.genlock.client;
 
 import dev.genlock.client.read.KeyTable;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.serving.LoggedRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,21 @@ public final class KeyBatch {
   /** Keeps the reads of this batch from counting as the last read of their deployment. */
   public KeyBatch markDiagnostic() {
     table.isDiagnostic = true;
+    return this;
+  }
+
+  /**
+   * Names reads of these keys in the deployment's feature log. Reads with equal ids are all logged
+   * or all not, in every process.
+   */
+  public KeyBatch setRequestId(@Nullable String requestId) {
+    if (requestId != null
+        && (requestId.isEmpty() || requestId.length() > LoggedRead.MAX_REQUEST_ID_LENGTH)) {
+      throw GenlockException.invalidArgument(
+          "request_id has %d characters; expected 1 to %d"
+              .formatted(requestId.length(), LoggedRead.MAX_REQUEST_ID_LENGTH));
+    }
+    table.requestId = requestId;
     return this;
   }
 

@@ -83,7 +83,8 @@ final class WarmupNode implements Network, Connection {
           null,
           null,
           null,
-          null);
+          null,
+          0);
     }
     RouteState.Refusal refusal = new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, "revoked");
     return new RouteState(key, epoch, activeId, 0, List.of(), refusal)

@@ -207,7 +207,17 @@ final class FakeCluster implements Network {
       RouteState replacement =
           admittedRoutes.containsKey(activeKey) ? describeRoute(activeKey) : null;
       return new RouteState(
-          key, epoch, activeManifestId, 0, List.of(), List.of(), refusal, replacement, null, null);
+          key,
+          epoch,
+          activeManifestId,
+          0,
+          List.of(),
+          List.of(),
+          refusal,
+          replacement,
+          null,
+          null,
+          0);
     }
     List<RouteState.View> served = new ArrayList<>();
     for (int viewId : route.viewIds()) {
@@ -225,7 +235,8 @@ final class FakeCluster implements Network {
         null,
         null,
         null,
-        null);
+        null,
+        0);
   }
 
   <T> List<T> listRequests(Class<T> type) {

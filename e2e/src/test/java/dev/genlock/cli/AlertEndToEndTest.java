@@ -89,6 +89,7 @@ class AlertEndToEndTest {
     assertThat(
             Pattern.compile("alert: (\\w+)").matcher(rules).results().map(match -> match.group(1)))
         .filteredOn(name -> !name.equals(CERTIFICATE_ALERT))
+        .filteredOn(name -> !HistoryEndToEndTest.ALERTS.contains(name))
         .containsExactlyInAnyOrderElementsOf(testedAlerts);
   }
 

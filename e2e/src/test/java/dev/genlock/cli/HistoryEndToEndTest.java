@@ -4,18 +4,28 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.Tables;
+import dev.genlock.history.log.StoredRead;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Compares what a history node records with what real nodes served, across changes and faults. */
 class HistoryEndToEndTest {
@@ -24,10 +34,14 @@ class HistoryEndToEndTest {
 
   private static final int ROUND_COUNT = Integer.getInteger("genlock.history.rounds", 0);
 
+  static final Set<String> ALERTS = Set.of("GenlockSkew", "GenlockDrift");
+
+  private static final String REQUEST_ID = "order 7/é";
+
   @TempDir Path directory;
 
   @Test
-  void trainingSetsEqualServingOrReportTheGap() throws Exception {
+  void trainingSetsAndLogsEqualServingOrReportTheGap() throws Exception {
     String location =
         System.getProperty("genlock.history.location", directory.resolve("history").toString());
     ClusterOptions options =
@@ -47,15 +61,106 @@ class HistoryEndToEndTest {
       changeRows(scenario);
       runRandomRounds(cluster, scenario);
       scenario.checkTrainingSet(location);
+      checkLoggedRequest(cluster, scenario);
+      JsonNode skew = cluster.runForJson("skew", "eta", "--since=1d");
+      assertThat(skew.path("mismatch_count").asInt()).isZero();
+      assertThat(skew.path("checked_vector_count").asInt())
+          .as("%s", skew)
+          .isGreaterThan(ROUND_COUNT > 0 ? 0 : 10 * skew.path("unchecked_vector_count").asInt());
       assertThat(readAllBlocks(location)).contains(HistoryScenario.ERASED_KEY);
 
-      eraseWhileHistoryIsDown(cluster, scenario);
+      eraseWhileHistoryIsDown(cluster, scenario, location);
       changeRows(scenario);
       assertThat(readAllBlocks(location))
           .contains("key-1")
           .doesNotContain(HistoryScenario.ERASED_KEY);
       assertThat(scenario.checkTrainingSet(location)).as("values in the gap").isPositive();
+      CommandResult altered = cluster.runCommand("skew", "eta", "--since=1d", "--json");
+      assertThat(altered.exitCode()).isEqualTo(ExitCodes.REFUSED);
+      assertThat(altered.parseJson().path("mismatches").findValuesAsString("request_id"))
+          .containsExactly(REQUEST_ID);
+      assertThat(getLoggedVectors(cluster)).hasSize(HistoryScenario.KEY_COUNT - 1);
+      checkAlerts(cluster);
     }
+  }
+
+  private void checkLoggedRequest(TestCluster cluster, HistoryScenario scenario)
+      throws IOException {
+    List<List<String>> served = scenario.readState(REQUEST_ID);
+    JsonNode vectors = getLoggedVectors(cluster);
+    for (int key = 0; key < served.size(); key++) {
+      JsonNode vector = vectors.get(key);
+      assertThat(vector.at("/keys/customer_id").asString())
+          .isEqualTo(HistoryScenario.getKeys(key).get("customer_id"));
+      assertThat(
+              IntStream.range(0, served.get(key).size())
+                  .mapToObj(
+                      index ->
+                          vector
+                              .path(
+                                  vector.path("values").get(index).isNull() ? "statuses" : "values")
+                              .get(index)
+                              .asString()))
+          .isEqualTo(served.get(key));
+    }
+    cluster
+        .runCommand("log", "get", "eta", "--request-id=other")
+        .assertFailure(ExitCodes.REFUSED, "no record");
+
+    Path labels = Files.writeString(directory.resolve("labels.csv"), "request_id\n" + REQUEST_ID);
+    Path output = directory.resolve("train.csv");
+    Object[] command = {"training-set", "--from-log=eta", "--entities", labels, "-o", output};
+    cluster.runCommand(command).assertFailure(ExitCodes.REFUSED, "several vectors", "customer_id");
+    Files.writeString(
+        labels, "request_id,customer_id,label\n" + REQUEST_ID + ",key-2,a\nother,key-2,b\n");
+    cluster.runCommand(command).assertSuccess();
+    List<String> rows = Files.readAllLines(output);
+    assertThat(List.of(rows.get(1).split(",", -1)).subList(3, 8))
+        .isEqualTo(served.get(2).stream().map(value -> value.replaceAll("[A-Z_]", "")).toList());
+    assertThat(rows.get(2)).isEqualTo("other,key-2,b,,,,," + ",INCOMPLETE".repeat(5));
+  }
+
+  /** The altered record causes skew, and the ever growing ticks drift. */
+  private static void checkAlerts(TestCluster cluster) throws IOException {
+    TestPrograms.assumeInstalled("prometheus");
+    String rules =
+        Files.readString(Path.of("../deploy/prometheus/alerts.yaml"))
+            .replaceAll("(?m)^ +for: .*\n", "");
+    String otherRules = "(?m)^ +- alert: (?!" + String.join("|", ALERTS) + ").*\n( {8}.*\n)*";
+    try (TestPrometheus prometheus =
+        new TestPrometheus(cluster.getProcesses(), rules.replaceAll(otherRules, ""))) {
+      prometheus.waitForAlerts(ALERTS);
+    }
+  }
+
+  private static JsonNode getLoggedVectors(TestCluster cluster) {
+    return cluster
+        .runForJson("log", "get", "eta", "--request-id", REQUEST_ID)
+        .at("/reads/0/vectors");
+  }
+
+  /** Changes the last byte of one aggregate that {@link #REQUEST_ID} received. */
+  private static void alterLoggedValue(String location) throws IOException {
+    HistoryDirectory history = new HistoryDirectory(DataLocation.parse(location));
+    HistoryDirectory.Version version = Objects.requireNonNull(history.findNewestVersion());
+    HistoryIndex index = version.index();
+    String table = Tables.getLogTable("eta");
+    List<Block> blocks = new ArrayList<>();
+    history.readBlocks(
+        index,
+        table,
+        Long.MIN_VALUE,
+        Long.MAX_VALUE,
+        block -> {
+          StoredRead stored = StoredRead.fromBlock(block);
+          if (REQUEST_ID.equals(stored.read().requestId())) {
+            byte[] row = stored.read().vectors().get(2).rows().get(3).bytes();
+            row[row.length - 1] ^= 1;
+          }
+          blocks.add(stored.toBlock());
+        });
+    index.tables().put(table, List.of(history.writeBlocks(table, blocks)));
+    assertThat(history.createIndex(version.number() + 1, index)).isTrue();
   }
 
   private static void changeRows(HistoryScenario scenario) throws Exception {
@@ -104,13 +209,15 @@ class HistoryEndToEndTest {
     }
   }
 
-  /** The store nodes purge their logs, so the history node must scan the tables again. */
-  private static void eraseWhileHistoryIsDown(TestCluster cluster, HistoryScenario scenario)
-      throws Exception {
+  /** The reshard removes the logs that the history node has not read. */
+  private static void eraseWhileHistoryIsDown(
+      TestCluster cluster, HistoryScenario scenario, String location) throws Exception {
     scenario.waitForHistory();
     scenario.allowsGaps = true;
     cluster.getProcesses().killNode("history-1");
+    alterLoggedValue(location);
     changeRows(scenario);
+    scenario.reshardKeyspaces(11);
     scenario.eraseKey();
     await()
         .atMost(Duration.ofMinutes(2))

@@ -30,6 +30,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a cluster step by step, and notes what a training set may say for times in and between
@@ -77,9 +78,9 @@ final class HistoryScenario implements AutoCloseable {
   private static final int VISIT_INDEX = 2;
   private static final int ZONE_INDEX = 4;
 
-  final Path manifestFile;
+  private final Path manifestFile;
   final GenlockClient client;
-  final FeatureReader reader;
+  private final FeatureReader reader;
   private final TestCluster cluster;
   private final Path directory;
   private final Random random;
@@ -88,6 +89,7 @@ final class HistoryScenario implements AutoCloseable {
   private final List<Map<String, Object>> orders = new ArrayList<>();
   private final TreeMap<Long, Long> visitEventTimes = new TreeMap<>();
   private final CompletableFuture<Void> ticker;
+  private final CompletableFuture<Void> loggedReads;
   private volatile boolean isClosed;
   private List<List<String>> state;
   private long lastAmount;
@@ -119,18 +121,28 @@ final class HistoryScenario implements AutoCloseable {
                 VIEWS.stream().map(view -> view + "@1:*"))
             .toArray());
     cluster.runForJson("promote", "eta=" + manifestFile);
+    cluster.runForJson("deployment", "log", "eta", "--sample=1");
     reader = client.openReader("eta", Manifest.read(manifestFile));
-    await().until(this::readState, next -> !next.toString().contains("INCOMPLETE"));
+    await().until(() -> readState(), next -> !next.toString().contains("INCOMPLETE"));
     // The history node samples the watermarks.
     waitUntil(client.getClusterTimeMicros() + 1_000_000);
     state = readState();
     SourceWriter writer = client.openWriter("ticks", 1, null);
     ticker = CompletableFuture.runAsync(() -> writeTicks(writer), Thread::startVirtualThread);
+    loggedReads = CompletableFuture.runAsync(this::readRepeatedly, Thread::startVirtualThread);
   }
 
   static Map<String, Object> getKeys(int keyIndex) {
     return Map.of(
         "customer_id", keyIndex == 0 ? ERASED_KEY : "key-" + keyIndex, "zone_id", keyIndex % 3);
+  }
+
+  /** Logs reads that overlap the steps. */
+  private void readRepeatedly() {
+    while (!isClosed) {
+      var _ = readState();
+      waitUntil(client.getClusterTimeMicros() + 70_000);
+    }
   }
 
   private void writeTicks(SourceWriter writer) {
@@ -318,9 +330,16 @@ final class HistoryScenario implements AutoCloseable {
   }
 
   List<List<String>> readState() {
+    return readState(null);
+  }
+
+  List<List<String>> readState(@Nullable String requestId) {
     FeatureBatch batch =
         reader.getVectors(
-            IntStream.range(0, KEY_COUNT).mapToObj(HistoryScenario::getKeys).toList());
+            reader
+                .convertKeys(
+                    IntStream.range(0, KEY_COUNT).mapToObj(HistoryScenario::getKeys).toList())
+                .setRequestId(requestId));
     return IntStream.range(0, KEY_COUNT)
         .mapToObj(batch::getVector)
         .map(
@@ -426,6 +445,7 @@ final class HistoryScenario implements AutoCloseable {
     isClosed = true;
     try (client) {
       ticker.join();
+      loggedReads.join();
     }
   }
 }

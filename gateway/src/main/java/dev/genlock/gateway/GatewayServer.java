@@ -14,6 +14,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
 import dev.genlock.gateway.api.DataVersionRoutes;
 import dev.genlock.gateway.api.ErasureRoutes;
+import dev.genlock.gateway.api.LogRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
 import dev.genlock.gateway.console.ConsoleFiles;
@@ -172,6 +173,7 @@ public final class GatewayServer implements AutoCloseable {
     new SourceRoutes(client, writers).register(router);
     new DataVersionRoutes(client).register(router);
     new ErasureRoutes(client).register(router);
+    new LogRoutes(client, credentials).register(router);
     new VectorRoutes(client, readers).register(router);
     FeastReaders feastReaders = new FeastReaders(readers);
     new FeastReadRoutes(feastReaders).register(router);

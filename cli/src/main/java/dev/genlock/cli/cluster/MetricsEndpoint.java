@@ -34,7 +34,7 @@ final class MetricsEndpoint {
   }
 
   /** Listens on {@code address} until the process exits. */
-  static void start(
+  static HttpServer start(
       Address address,
       @Nullable NodeCredentials credentials,
       PrometheusMeterRegistry meters,
@@ -75,6 +75,7 @@ final class MetricsEndpoint {
         });
     server.setExecutor(Thread::startVirtualThread);
     server.start();
+    return server;
   }
 
   private static HttpServer createServer(
@@ -82,7 +83,7 @@ final class MetricsEndpoint {
     // The JDK's server has no other way to set its limits.
     System.setProperty("jdk.httpserver.maxConnections", "128");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    System.setProperty("sun.net.httpserver.maxRspTime", "30");
+    System.setProperty("sun.net.httpserver.maxRspTime", "60");
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     if (credentials == null) {
       return HttpServer.create(address, 0);
@@ -92,7 +93,7 @@ final class MetricsEndpoint {
     return server;
   }
 
-  private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+  static void sendText(HttpExchange exchange, int status, String text) throws IOException {
     try (exchange) {
       byte[] body = text.getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");

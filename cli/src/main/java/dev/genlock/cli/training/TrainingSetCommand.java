@@ -5,6 +5,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.SourceAssignments;
 import dev.genlock.cli.command.TextTable;
@@ -17,6 +18,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.core.row.ValueCoercion;
 import dev.genlock.location.DataLocation;
 import dev.genlock.location.LocalLocation;
+import dev.genlock.training.join.LogJoin;
 import dev.genlock.training.join.TrainingSetBuilder;
 import dev.genlock.training.join.TrainingSetRequest;
 import dev.genlock.training.join.TrainingSetResult;
@@ -28,13 +30,17 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** Builds a training set from history files. It does not contact a cluster. */
 @Command(
@@ -46,14 +52,16 @@ public final class TrainingSetCommand implements Callable<Integer> {
       Pattern.compile("([^@=]+@[^@=]+)(?:@([^=]+))?=(.+)");
 
   @Mixin private Output output;
+  @Mixin private GatewayOptions gateway;
+  @Spec private CommandSpec specification;
   @Mixin private DataFileOptions fileOptions;
 
   @Option(
       names = "--manifest",
-      required = true,
       paramLabel = "LOCATION",
-      description = "The features and their generations, from 'manifest create'.")
-  private String manifestFile;
+      description =
+          "The features and their generations, from 'manifest create'. Default with --from-log: that of the last logged read.")
+  private @Nullable String manifestFile;
 
   @Option(
       names = "--entities",
@@ -74,6 +82,12 @@ public final class TrainingSetCommand implements Callable<Integer> {
       paramLabel = "LOCATION",
       description = "The output of a history node, for every source that has no files here.")
   private @Nullable String historyLocation;
+
+  @Option(
+      names = "--from-log",
+      paramLabel = "DEPLOYMENT",
+      description = "Join the rows by request_id to the vectors that the deployment logged.")
+  private @Nullable String logDeployment;
 
   @Option(
       names = "--snapshot",
@@ -120,14 +134,29 @@ public final class TrainingSetCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     String stem = outputFile.replaceFirst("(?i)\\.(parquet|csv)$", "");
     DataLocation manifestCopy = DataLocation.parse(stem + ".manifest.json");
+    if (logDeployment == null && manifestFile == null) {
+      throw new ParameterException(
+          specification.commandLine(), "Missing required option: '--manifest=LOCATION'");
+    }
+    if (logDeployment != null && !parseHistories().isEmpty()) {
+      throw new ParameterException(
+          specification.commandLine(), "--from-log reads no --source, --snapshot or --correction");
+    }
+    DataLocation history = findHistoryLocation();
+    Manifest manifest =
+        manifestFile == null
+            ? LogJoin.readNewestManifest(
+                Objects.requireNonNull(history), Objects.requireNonNull(logDeployment))
+            : readManifest(manifestFile);
     TrainingSetResult result =
         TrainingSetBuilder.build(
             new TrainingSetRequest(
-                readManifest(),
+                manifest,
                 entityPattern,
                 timeColumn,
                 parseHistories(),
-                historyLocation == null ? null : DataLocation.parse(historyLocation),
+                history,
+                logDeployment,
                 fileOptions.toFileOptions(),
                 DataLocation.parse(outputFile),
                 manifestCopy));
@@ -136,7 +165,16 @@ public final class TrainingSetCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private Manifest readManifest() throws IOException {
+  /** Only {@code --from-log} asks the cluster. */
+  private @Nullable DataLocation findHistoryLocation() {
+    String text =
+        historyLocation == null && logDeployment != null
+            ? gateway.getClient().get("/v1/history-node").path("location").asString()
+            : historyLocation;
+    return text == null ? null : DataLocation.parse(text);
+  }
+
+  private static Manifest readManifest(String manifestFile) throws IOException {
     DataLocation location = DataLocation.parse(manifestFile);
     if (location instanceof LocalLocation(Path path)) {
       return Manifest.read(path);

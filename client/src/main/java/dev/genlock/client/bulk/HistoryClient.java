@@ -40,6 +40,11 @@ public final class HistoryClient {
         () -> findPrimaryLink(keyspaceId, request.shardId()), request, ClientReply.Changes.class);
   }
 
+  public CompletableFuture<ClientReply.ReadLog> getReadLog(
+      String nodeId, ClientRequest.GetReadLog request) {
+    return send(() -> topology.findBulkLink(nodeId), request, ClientReply.ReadLog.class);
+  }
+
   /** Fails with CONFLICT if the scan must start again. */
   public CompletableFuture<ClientReply.ScanPage> readPage(
       int keyspaceId, ClientRequest.Scan request) {

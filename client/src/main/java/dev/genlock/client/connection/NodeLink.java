@@ -229,8 +229,17 @@ public final class NodeLink {
 
   /** Sends a request whose reply nobody awaits, even while the client closes. */
   public void sendNotification(ClientRequest.Body body, long timeoutNanos) {
-    if (getHealth(context.loop.getNanoTime()) != LinkHealth.UNUSABLE) {
-      connection.sendRequest(body, timeoutNanos, reply -> {});
+    sendNotification(body, timeoutNanos, isDone -> {});
+  }
+
+  /** Also tells {@code callback} whether the node has accepted it. */
+  public void sendNotification(
+      ClientRequest.Body body, long timeoutNanos, Consumer<Boolean> callback) {
+    if (getHealth(context.loop.getNanoTime()) == LinkHealth.UNUSABLE) {
+      callback.accept(false);
+    } else {
+      connection.sendRequest(
+          body, timeoutNanos, reply -> callback.accept(reply instanceof ClientReply.Done));
     }
   }
 

@@ -28,6 +28,9 @@ public final class KeyTable {
 
   public boolean isDiagnostic;
 
+  /** Names the read in the feature log. */
+  public @Nullable String requestId;
+
   public KeyTable(ReadPlan plan, int vectorCount) {
     if (vectorCount < 0 || vectorCount > MAX_VECTOR_COUNT) {
       throw GenlockException.limitExceeded(

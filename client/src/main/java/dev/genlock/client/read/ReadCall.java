@@ -48,6 +48,10 @@ public abstract class ReadCall implements ReadTiming {
   final RouteBinding binding;
   public final int vectorCount;
   final boolean isDiagnostic;
+  final @Nullable String requestId;
+
+  /** The features of request views, once the call has succeeded. */
+  public @Nullable RequestRows requestRows;
 
   /** The distinct keys, in ascending order of key group. */
   final KeyLookup[] lookups;
@@ -144,6 +148,7 @@ public abstract class ReadCall implements ReadTiming {
     requestValues = keys.copyRequestValues();
     vectorCount = keys.getVectorCount();
     isDiagnostic = keys.isDiagnostic;
+    requestId = keys.requestId;
     ReadPlan.KeyGroup[] groups = readPlan.groups;
     lookupsByVector = new KeyLookup[groups.length * vectorCount];
     int rowCount = 0;
@@ -345,6 +350,10 @@ public abstract class ReadCall implements ReadTiming {
       return triedLinks.get(0).address;
     }
     return lastAnsweredAttempt == null ? null : lastAnsweredAttempt.link.address;
+  }
+
+  long getReplyBytes() {
+    return replyBytes;
   }
 
   RoutePlan getPlan() {

@@ -78,6 +78,7 @@ public final class ReadCompleter {
     try {
       if (call.claimCallback()) {
         call.onSuccess(plan, rowStatuses);
+        reporter.logger.recordSuccess(call, plan, rowStatuses, nowNanos);
       }
     } catch (RuntimeException e) {
       LOG.error("a read callback failed", e);

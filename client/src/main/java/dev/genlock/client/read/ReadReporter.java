@@ -32,10 +32,12 @@ public final class ReadReporter {
   private final Map<RouteKey, ReadRecorder> unopenedRoutes = new HashMap<>();
   private Supplier<@Nullable NodeLink> linkFinder = () -> null;
   private boolean scheduled;
+  final ReadLogger logger;
   final WatchReporter watches;
 
   ReadReporter(ClientContext context) {
     this.context = context;
+    logger = new ReadLogger(context, () -> linkFinder.get());
     watches = new WatchReporter(context, () -> linkFinder.get());
   }
 
@@ -74,6 +76,7 @@ public final class ReadReporter {
 
   /** Sends what is left, before the client closes. */
   public void flushReports() {
+    logger.flushReads();
     watches.sendReports();
     while (!reports.isEmpty()) {
       sendMessage(reports.size());

@@ -60,7 +60,7 @@ public final class ViewDecoder {
             || (length >= fixedSize && length == getRowLength(reply, offset)));
   }
 
-  private int getRowLength(byte[] reply, int offset) {
+  int getRowLength(byte[] reply, int offset) {
     return lastVariableSlot < 0
         ? fixedSize
         : LittleEndian.getInt(reply, offset + lastVariableSlot) & RowLayout.END_OFFSET_MASK;

@@ -158,6 +158,11 @@ public final class Topology {
     return primary == null ? null : getBulkLink(primary);
   }
 
+  public @Nullable NodeLink findBulkLink(String nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node == null ? null : getBulkLink(node);
+  }
+
   private NodeLink getBulkLink(NodeInfo node) {
     NodeLink link = bulkLinks.computeIfAbsent(node.clientAddress(), this::createBulkLink);
     link.applyNodeInfo(node);

@@ -27,7 +27,8 @@ public record DeploymentDelta(
       @Nullable String activeManifestId,
       RouteChanges routes,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PromotionWatch watch) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PromotionWatch watch,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) double logFraction) {}
 
   /** The stored form of a whole image has no {@code edits}. */
   public DeploymentDelta {
@@ -57,7 +58,8 @@ public record DeploymentDelta(
                 after.activeManifestId(),
                 RouteChanges.between(before, after),
                 after.activeModel(),
-                after.watch()));
+                after.watch(),
+                after.logFraction()));
       }
     }
     return new DeploymentDelta(added, changes.removed(), edits);
@@ -73,7 +75,12 @@ public record DeploymentDelta(
           result.plus(
               before.name(),
               new Deployment(
-                  before.name(), edit.activeManifestId, routes, edit.activeModel, edit.watch));
+                  before.name(),
+                  edit.activeManifestId,
+                  routes,
+                  edit.activeModel,
+                  edit.watch,
+                  edit.logFraction));
     }
     return result;
   }

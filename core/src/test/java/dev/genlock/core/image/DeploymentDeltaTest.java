@@ -24,7 +24,12 @@ class DeploymentDeltaTest {
     assertThat(delta.edits())
         .containsExactly(
             new DeploymentDelta.Edit(
-                "eta", "m118", new RouteChanges(List.of(119), List.of(), List.of()), null, null));
+                "eta",
+                "m118",
+                new RouteChanges(List.of(119), List.of(), List.of()),
+                null,
+                null,
+                0));
   }
 
   @Test

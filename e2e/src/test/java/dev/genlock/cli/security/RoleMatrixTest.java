@@ -102,6 +102,7 @@ class RoleMatrixTest {
     DEPLOY("admin|deployer:(eta|et\\*|\\*)"),
     DEPLOY_ALL("admin|deployer:\\*"),
     READ("admin|reader:(eta|eta/ID|\\*)"),
+    READ_ALL("admin|reader:(eta|\\*)"),
     WRITE("admin|writer:(orders|orders@1|\\*)"),
     DESCRIBE_SOURCE(MONITOR.pattern + "|" + WRITE.pattern),
     DESCRIBE_MANIFEST(MONITOR.pattern + "|reader:(eta|eta/ID|\\*|other)"),
@@ -130,7 +131,7 @@ class RoleMatrixTest {
       ADMIN StopView+force BackfillView+force RetireView+force RetireSource+force
       REGISTER CreateManifest ImportManifest
       DEPLOY Admit PromoteDeployments PromoteView Rollback RevokeManifest DeleteDeployment
-      DEPLOY PreviewRollout
+      DEPLOY PreviewRollout SetLogFraction
       DEPLOY_ALL PromoteView+all Rollback+all RevokeManifest+all
       DESCRIBE_SOURCE GetSource GetDataVersions
       DESCRIBE_MANIFEST GetManifest
@@ -179,6 +180,12 @@ class RoleMatrixTest {
       DEPLOY POST /v1/rollbacks? {'deployments':['eta']}
       DEPLOY POST /v1/manifests/:id/revoke? {'deployments':['eta']}
       DEPLOY POST /v1/deployments/:name/delete? {}
+      DEPLOY POST /v1/deployments/:name/log? {'sample':0}
+      READ_ALL GET /v1/deployments/:name/log?request_id=a
+      MONITOR GET /v1/deployments/:name/skew
+      MONITOR POST /v1/deployments/:name/drift {}
+      DEPLOY POST /v1/deployments/:name/drift {'save_baseline':true}
+      MONITOR GET /v1/history-node
       DEPLOY_ALL POST /v1/promotions? {'view':'orders','generation':1}
       DEPLOY_ALL POST /v1/rollbacks? {'epoch':1}
       DEPLOY_ALL POST /v1/manifests/:id/revoke? {}
@@ -334,6 +341,8 @@ class RoleMatrixTest {
     addRow.accept(Access.ADMIN, new ClientRequest.ReadInputs(1, view.id(), key));
     addRow.accept(Access.ADMIN, new ClientRequest.ReadChanges(1, -1, 0, false));
     addRow.accept(Access.ADMIN, new ClientRequest.DescribeSources(0));
+    addRow.accept(Access.ADMIN, new ClientRequest.GetReadLog(0, 0));
+    addRow.accept(Access.READ, new ClientRequest.LogReads(routes.getFirst(), new byte[0], 0, 0));
     addRow.accept(
         Access.MONITOR,
         new ClientRequest.Admin(
@@ -511,6 +520,7 @@ class RoleMatrixTest {
           };
       case "boolean" -> variant.endsWith("+" + field.getName());
       case "int" -> 1;
+      case "double" -> 0.0;
       case "long" -> 1L;
       case "byte[]" -> new byte[0];
       case "List" -> List.of();

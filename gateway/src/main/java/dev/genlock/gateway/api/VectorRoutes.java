@@ -30,6 +30,7 @@ public final class VectorRoutes {
       @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
           @Nullable List<Map<String, Object>> requests,
       @Nullable List<String> features,
+      @Nullable String requestId,
       boolean explain,
       boolean diagnostic) {}
 
@@ -69,6 +70,7 @@ public final class VectorRoutes {
             reader,
             entities,
             Objects.requireNonNullElse(body.requests(), List.of()),
+            body.requestId(),
             body.explain(),
             body.diagnostic());
   }
@@ -78,7 +80,8 @@ public final class VectorRoutes {
     ViewVectorsBody body = request.parseBody(ViewVectorsBody.class);
     List<Map<String, Object>> entities = requireField("entities", body.entities());
     try (FeatureReader reader = client.openReadyViewReader(view.name(), view.number())) {
-      return prepareRead(request, reader, entities, List.of(), body.explain(), false).execute();
+      return prepareRead(request, reader, entities, List.of(), null, body.explain(), false)
+          .execute();
     }
   }
 
@@ -125,11 +128,12 @@ public final class VectorRoutes {
       FeatureReader reader,
       List<Map<String, Object>> entities,
       List<Map<String, Object>> requests,
+      @Nullable String requestId,
       boolean explain,
       boolean isDiagnostic) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.countValuesPerVector()));
-    KeyBatch keys = convertKeys(reader, entities, requests);
+    KeyBatch keys = convertKeys(reader, entities, requests).setRequestId(requestId);
     if (isDiagnostic) {
       keys.markDiagnostic();
     }

@@ -230,6 +230,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
             request.getVectorCount(), reader.countValuesPerVector(), MAX_READ_VALUE_COUNT);
     call.memory().growTo(valueCount * HEAP_BYTES_PER_READ_VALUE);
     KeyBatch keys = KeyColumns.convertKeys(reader, request);
+    keys.setRequestId(request.getRequestId().isEmpty() ? null : request.getRequestId());
     Explainer explainer =
         request.getExplain() ? new Explainer(client, reader, keys, call.memory()::addBytes) : null;
     return new PreparedRead<>(

@@ -130,6 +130,10 @@ public final class ApiRequest {
     return reservation;
   }
 
+  public @Nullable String findAuthorization() {
+    return headers.get("Authorization");
+  }
+
   public String getUserAgent() {
     return headers.get("User-Agent", "");
   }

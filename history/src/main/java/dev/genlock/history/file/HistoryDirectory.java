@@ -223,6 +223,12 @@ public final class HistoryDirectory {
     }
   }
 
+  /** Passes on the blocks of one file. */
+  public void readBlocks(String table, TableFile file, Consumer<Block> consumer)
+      throws IOException {
+    Block.decodeAll(readCurrentFile(table, file), consumer);
+  }
+
   /** Returns the small files at the end of a table. */
   public static List<TableFile> listMergeableFiles(List<TableFile> files) {
     return files.reversed().stream().takeWhile(TableFile::isSmall).toList().reversed();

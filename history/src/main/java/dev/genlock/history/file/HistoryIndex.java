@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastShardId the highest shard id that the node has seen
  * @param lastId the highest id of a stream or segment
  * @param purgedErasureEpoch the newest erasure of which no file holds a row
+ * @param logPositions by store node, the position up to which its logged reads are saved
+ * @param logMicros the lowest of those positions among the live nodes
  */
 public record HistoryIndex(
     String clusterId,
@@ -26,6 +28,8 @@ public record HistoryIndex(
     long purgedErasureEpoch,
     List<Source> sources,
     List<ShardStream> streams,
+    Map<String, Long> logPositions,
+    long logMicros,
     Map<String, List<TableFile>> tables) {
   /**
    * A source generation, or one grouping of an event source.

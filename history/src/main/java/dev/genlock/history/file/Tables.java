@@ -2,7 +2,26 @@ package dev.genlock.history.file;
 
 /** The names of a history's tables, and the content of their blocks. */
 public final class Tables {
+  private static final String LOG_PREFIX = "log-";
+
+  /** Manifests as JSON, tagged with the hash code of their id. */
+  public static final String MANIFESTS = "manifests";
+
   private Tables() {}
+
+  /** The logged reads of a deployment, each tagged with the hash code of its request id. */
+  public static String getLogTable(String deployment) {
+    return LOG_PREFIX + deployment;
+  }
+
+  public static boolean isLogTable(String table) {
+    return table.startsWith(LOG_PREFIX);
+  }
+
+  /** The baselines that were saved for a deployment, as JSON. The last one counts. */
+  public static String getBaselineTable(String deployment) {
+    return "baseline-" + deployment;
+  }
 
   /**
    * Row blocks. The tag is the id of a {@link Segment} and the time that of the commit; or the tag

@@ -46,6 +46,11 @@ final class ClusterFeed {
     }
   }
 
+  ClientReply.ReadLog getReadLog(String nodeId, ClientRequest.GetReadLog request)
+      throws InterruptedException {
+    return await(history.getReadLog(nodeId, request));
+  }
+
   <R> R callAdmin(AdminRequest<R> request) throws InterruptedException {
     return await(client.callAdminAsync(request));
   }

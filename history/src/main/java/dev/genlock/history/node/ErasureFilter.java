@@ -12,11 +12,16 @@ import dev.genlock.core.row.RowProjector;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.Tables;
+import dev.genlock.history.log.StoredRead;
+import dev.genlock.protocol.serving.LoggedRead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ErasureFilter implements HistoryWriter.BlockFilter {
   private final ErasureIndex erasures;
+  private final Map<List<EntityDefinition>, KeyCodec> keyCodecs = new HashMap<>();
 
   ErasureFilter(List<Erasure> records) {
     erasures = ErasureIndex.of(records);
@@ -32,7 +38,7 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
   /** Returns whether an erasure after {@code epoch} may concern the table. */
   boolean concernsTable(List<Source> sources, String table, long epoch) {
     SourceDefinition source = findSource(sources, table);
-    return source != null && erasures.hasErasuresAfter(source, epoch);
+    return source == null ? Tables.isLogTable(table) : erasures.hasErasuresAfter(source, epoch);
   }
 
   /** Returns the same instance of each block that does not change. */
@@ -41,7 +47,48 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
     if (erasures.isEmpty() || !concernsTable(sources, table, 0)) {
       return blocks;
     }
-    return filterRows(Objects.requireNonNull(findSource(sources, table)), blocks);
+    SourceDefinition source = findSource(sources, table);
+    return source == null
+        ? blocks.stream().map(this::filterRead).filter(Objects::nonNull).toList()
+        : filterRows(source, blocks);
+  }
+
+  /**
+   * Removes the vectors of erased keys whatever their times, because a read may overlap the
+   * erasure.
+   */
+  private @Nullable Block filterRead(Block block) {
+    StoredRead stored = StoredRead.fromBlock(block);
+    List<KeyCodec> codecs =
+        stored.entities().stream()
+            .map(entities -> keyCodecs.computeIfAbsent(entities, KeyCodec::of))
+            .toList();
+    List<LoggedRead.Vector> vectors =
+        stored.read().vectors().stream()
+            .filter(
+                vector ->
+                    IntStream.range(0, codecs.size())
+                        .noneMatch(
+                            view ->
+                                isErased(
+                                    stored.entities().get(view),
+                                    codecs.get(view),
+                                    vector.rows().get(view).key())))
+            .toList();
+    return vectors.size() == stored.read().vectors().size()
+        ? block
+        : vectors.isEmpty() ? null : stored.withVectors(vectors).toBlock();
+  }
+
+  private boolean isErased(List<EntityDefinition> entities, KeyCodec codec, byte[] key) {
+    return IntStream.range(0, entities.size())
+        .anyMatch(
+            part ->
+                erasures.findErasure(
+                        entities.get(part),
+                        Long.MIN_VALUE,
+                        () -> codec.decode(key, 0, key.length).get(part))
+                    != null);
   }
 
   private static @Nullable SourceDefinition findSource(List<Source> sources, String table) {

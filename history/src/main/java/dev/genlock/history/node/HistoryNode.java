@@ -1,14 +1,19 @@
 package dev.genlock.history.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.KeyRange;
 import dev.genlock.history.file.HistoryIndex.ShardStream;
+import dev.genlock.history.file.Tables;
+import dev.genlock.history.log.FeatureLog;
 import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.HistoryNodeReply;
@@ -37,13 +42,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records a cluster's history. Each task has a thread, and repeats after a failure: one follows the
- * sources, one each shard, and the others flush, maintain the files and report to the registry.
+ * sources, one each shard and store node, and the others flush, maintain the files and report to
+ * the registry.
  */
 public final class HistoryNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryNode.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+  private static final long MAX_LOG_WAIT_MICROS = 3_000_000;
   private static final Duration MAX_SILENT_LAG = Duration.ofMinutes(1);
 
   private final GenlockClient client;
@@ -56,6 +63,9 @@ public final class HistoryNode implements AutoCloseable {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Integer, RunningFollower> followers = new ConcurrentHashMap<>();
+
+  private final Map<String, Thread> collectors = new ConcurrentHashMap<>();
+  private final LogCollector logCollector;
 
   /** By task, the failure of its last step. */
   private final Map<String, String> failures = new ConcurrentSkipListMap<>();
@@ -80,6 +90,7 @@ public final class HistoryNode implements AutoCloseable {
     writer =
         HistoryWriter.open(new HistoryDirectory(output), sources.clusterId(), sources.timeMicros());
     catalog = new SourceCatalog(writer);
+    logCollector = new LogCollector(feed, writer, metrics);
   }
 
   /**
@@ -107,6 +118,42 @@ public final class HistoryNode implements AutoCloseable {
   /** Completes exceptionally if another node takes over. */
   public CompletableFuture<Void> getTermination() {
     return termination;
+  }
+
+  public HistoryDirectory getDirectory() {
+    return writer.directory;
+  }
+
+  public long getClusterTimeMicros() {
+    return client.getClusterTimeMicros();
+  }
+
+  public List<String> listLoggedDeployments() {
+    return catalog.getLayout().loggedDeployments();
+  }
+
+  public List<Erasure> listErasures() {
+    return erasures;
+  }
+
+  /** Returns an index with the reads that had ended before this call, unless a node is late. */
+  public HistoryIndex publishRecentReads() throws IOException, InterruptedException {
+    long startMicros = client.getClusterTimeMicros();
+    while (writer.getLogMicros() < startMicros + FeatureLog.DELIVERY_MICROS
+        && client.getClusterTimeMicros() - startMicros < MAX_LOG_WAIT_MICROS) {
+      Thread.sleep(20);
+    }
+    writer.flush();
+    return writer.getPublishedIndex();
+  }
+
+  public void saveBaseline(String deployment, String json) throws IOException {
+    writer.append(
+        Map.of(
+            Tables.getBaselineTable(deployment),
+            List.of(new Block(0, client.getClusterTimeMicros(), json.getBytes(UTF_8)))),
+        List.of());
+    writer.flush();
   }
 
   private void startTasks() {
@@ -176,7 +223,39 @@ public final class HistoryNode implements AutoCloseable {
       updateFollowers(
           catalog.getLayout().keyspaces(),
           isFirst ? writer.getPublishedIndex().streams() : List.of());
+      updateCollectors(catalog.getLayout().nodeIds());
     }
+  }
+
+  private void updateCollectors(List<String> nodeIds) throws InterruptedException {
+    for (String nodeId : List.copyOf(collectors.keySet())) {
+      if (!nodeIds.contains(nodeId)) {
+        stopTask(Objects.requireNonNull(collectors.remove(nodeId)));
+      }
+    }
+    for (String nodeId : nodeIds) {
+      collectors.computeIfAbsent(
+          nodeId,
+          _ ->
+              startTask(
+                  "collecting the logged reads of " + nodeId,
+                  Duration.ZERO,
+                  () -> {
+                    if (!logCollector.collectReads(nodeId)) {
+                      pausePolling(collectors.size());
+                    }
+                  }));
+    }
+  }
+
+  /** All tasks of one kind together poll at most about 2,000 times a second. */
+  private static void pausePolling(int taskCount) throws InterruptedException {
+    Thread.sleep(Math.max(POLL_INTERVAL.toMillis(), taskCount / 2));
+  }
+
+  private static void stopTask(Thread thread) throws InterruptedException {
+    thread.interrupt();
+    thread.join();
   }
 
   private void updateFollowers(List<Keyspace> keyspaces, List<ShardStream> savedStreams)
@@ -195,8 +274,7 @@ public final class HistoryNode implements AutoCloseable {
     for (int shardId : List.copyOf(followers.keySet())) {
       if (!ranges.containsKey(shardId)) {
         RunningFollower running = Objects.requireNonNull(followers.remove(shardId));
-        running.thread.interrupt();
-        running.thread.join();
+        stopTask(running.thread);
         running.follower.endStream();
       }
     }
@@ -222,8 +300,7 @@ public final class HistoryNode implements AutoCloseable {
             Duration.ZERO,
             () -> {
               if (!follower.advance(POLL_INTERVAL)) {
-                // All shards together are asked at most about 2,000 times a second.
-                Thread.sleep(Math.max(POLL_INTERVAL.toMillis(), followers.size() / 2));
+                pausePolling(followers.size());
               }
             }));
   }
@@ -276,6 +353,7 @@ public final class HistoryNode implements AutoCloseable {
   public void close() {
     boolean isWriter = termination.complete(null);
     followers.values().forEach(running -> running.thread.interrupt());
+    collectors.values().forEach(Thread::interrupt);
     try {
       if (isWriter) {
         writer.flush();

@@ -46,6 +46,8 @@ final class HistoryWriter {
   private long bufferBytes;
   private final Map<Integer, ShardStream> streams = new TreeMap<>();
   private List<Source> sources;
+  private final Map<String, Long> logPositions = new TreeMap<>();
+  private List<String> liveNodeIds = List.of();
   private long timeMicros;
   private int lastShardId;
   private int lastId;
@@ -87,6 +89,7 @@ final class HistoryWriter {
     purgedErasureEpoch = published.purgedErasureEpoch();
     published.streams().forEach(stream -> streams.put(stream.id(), stream));
     tables.putAll(published.tables());
+    logPositions.putAll(published.logPositions());
   }
 
   /** Creates the history or takes it over. */
@@ -102,7 +105,17 @@ final class HistoryWriter {
             new HistoryDirectory.Version(
                 0,
                 new HistoryIndex(
-                    clusterId, "", timeMicros, 0, 0, 0, List.of(), List.of(), Map.of()));
+                    clusterId,
+                    "",
+                    timeMicros,
+                    0,
+                    0,
+                    0,
+                    List.of(),
+                    List.of(),
+                    Map.of(),
+                    0,
+                    Map.of()));
       } else if (!version.index().clusterId().equals(clusterId)) {
         throw invalidArgument(
             "%s holds the history of cluster %s, not of %s; choose another location"
@@ -132,8 +145,13 @@ final class HistoryWriter {
     return ++lastId;
   }
 
-  synchronized void updateSources(List<Source> newSources, long newTimeMicros, int newLastShardId) {
+  synchronized void updateSources(
+      List<Source> newSources,
+      long newTimeMicros,
+      int newLastShardId,
+      List<String> newLiveNodeIds) {
     sources = newSources;
+    liveNodeIds = newLiveNodeIds;
     timeMicros = newTimeMicros;
     lastShardId = newLastShardId;
   }
@@ -159,6 +177,20 @@ final class HistoryWriter {
     if (bufferBytes >= MAX_BUFFER_BYTES / 2) {
       notifyAll();
     }
+  }
+
+  /** Adds the blocks of a store node's logged reads, which end at {@code position}. */
+  synchronized void appendLog(Map<String, List<Block>> blocks, String nodeId, long position) {
+    append(blocks, List.of());
+    logPositions.put(nodeId, position);
+  }
+
+  synchronized long getLogPosition(String nodeId) {
+    return logPositions.getOrDefault(nodeId, 0L);
+  }
+
+  synchronized long getLogMicros() {
+    return liveNodeIds.stream().mapToLong(this::getLogPosition).min().orElse(0);
   }
 
   /** Returns after {@code interval}, or when the buffer is half full. */
@@ -198,6 +230,8 @@ final class HistoryWriter {
         0,
         sources,
         List.copyOf(streams.values()),
+        Map.copyOf(logPositions),
+        getLogMicros(),
         Map.of());
   }
 
@@ -239,6 +273,8 @@ final class HistoryWriter {
             purgedErasureEpoch,
             state.sources(),
             state.streams(),
+            state.logPositions(),
+            state.logMicros(),
             new TreeMap<>(tables)));
     unwrittenState = null;
   }

@@ -27,7 +27,7 @@ final class SourceCatalog {
   private final Map<Integer, WatermarkSample> lastSamples = new HashMap<>();
   private Map<Integer, Source> sources = new TreeMap<>();
   private ClientReply.SourceLayout layout =
-      new ClientReply.SourceLayout(List.of(), List.of(), 0, 0);
+      new ClientReply.SourceLayout(List.of(), List.of(), 0, 0, List.of(), List.of());
   private final Set<Integer> initialShardIds = new HashSet<>();
   private final Set<Integer> knownKeyspaceIds = new HashSet<>();
   private long epoch = -1;
@@ -87,7 +87,7 @@ final class SourceCatalog {
     }
     epoch = reply.epoch();
     timeMicros = Math.max(timeMicros, reply.timeMicros());
-    writer.updateSources(List.copyOf(sources.values()), timeMicros, lastShardId);
+    writer.updateSources(List.copyOf(sources.values()), timeMicros, lastShardId, layout.nodeIds());
     if (writer.hasSpace()) {
       recordWatermarks(reply.watermarks());
     }

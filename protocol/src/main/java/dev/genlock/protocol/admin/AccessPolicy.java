@@ -57,6 +57,8 @@ public final class AccessPolicy {
     } else if (request instanceof AdminRequest.PreviewRollout preview) {
       principal.checkRegisterManifest();
       checkRequest(principal, preview.rollout());
+    } else if (request instanceof AdminRequest.SetLogFraction log) {
+      principal.checkDeploy(List.of(log.deployment()));
     } else if (request instanceof AdminRequest.DeleteDeployment delete) {
       principal.checkDeploy(List.of(delete.deployment()));
     } else {

@@ -265,6 +265,9 @@ public sealed interface AdminRequest<R> {
    */
   record DeleteDeployment(String deployment, boolean force) implements Change {}
 
+  /** Sets the share of a deployment's reads that are logged. Above 0 it needs a history node. */
+  record SetLogFraction(String deployment, double fraction) implements Change {}
+
   /**
    * Reports the cluster's state. For each list, null selects all and an empty list none.
    *

@@ -165,6 +165,7 @@ public record StatusReply(
    * @param activeModel the model version that was promoted with {@code activeManifest}, or null
    * @param rollbackModel the one that a rollback would make active, or null
    * @param watch that of the last promotion, or null
+   * @param logSample the share of its reads that are logged
    */
   public record Deployment(
       String name,
@@ -178,7 +179,8 @@ public record StatusReply(
       Map<String, Reads> readsByManifest,
       @Nullable String activeModel,
       @Nullable String rollbackModel,
-      @Nullable WatchStatus watch) {}
+      @Nullable WatchStatus watch,
+      double logSample) {}
 
   /**
    * What Java clients, those in gateways included, reported in about the last minute.

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a decoded message that has null in a component that is not declared nullable. */
-final class NullCheck {
+public final class NullCheck {
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
         @Override
@@ -30,7 +30,7 @@ final class NullCheck {
 
   private NullCheck() {}
 
-  static void checkValue(String name, @Nullable Object value) {
+  public static void checkValue(String name, @Nullable Object value) {
     if (value == null) {
       throw GenlockException.invalidArgument("the field " + name + " is missing or contains null");
     } else if (value instanceof Collection<?> elements) {

@@ -180,12 +180,29 @@ public record ClientReply(long requestId, Body body) {
       @Nullable SourceLayout layout)
       implements Body {}
 
-  /** {@code erasureEpoch} is that of the newest erasure, or 0. */
+  /**
+   * The logged reads that a node has received up to {@code position}, which is a cluster time.
+   *
+   * @param droppedVectorCount what clients and the node have dropped since its last such reply
+   */
+  public record ReadLog(
+      List<ClientRequest.LogReads> requests, long position, boolean isLast, long droppedVectorCount)
+      implements Body {}
+
+  /**
+   * The parts of an image that the history node follows.
+   *
+   * @param erasureEpoch that of the newest erasure, or 0
+   * @param nodeIds the live store nodes
+   * @param loggedDeployments those whose reads are sampled
+   */
   public record SourceLayout(
       List<Keyspace> keyspaces,
       List<SourceGeneration> sources,
       long erasureEpoch,
-      int erasureRecordCount) {}
+      int erasureRecordCount,
+      List<String> nodeIds,
+      List<String> loggedDeployments) {}
 
   /** The registry's encoded reply. */
   @SuppressWarnings("ArrayRecordComponent")

@@ -212,6 +212,24 @@ public record ClientRequest(long requestId, Body body) {
       int shardId, long afterIndex, long forcedRecoveryEpoch, boolean needsVersionIds)
       implements Body, PrimaryRequest {}
 
+  /**
+   * Passes sampled reads on to the history node. Answered by {@link ClientReply.Done}.
+   *
+   * @param reads an encoded {@link LoggedRead.Batch}, which a store node does not decode
+   * @param droppedVectorCount what the client has dropped since its last such request
+   */
+  public record LogReads(RouteKey key, byte[] reads, int vectorCount, long droppedVectorCount)
+      implements Body {
+    public static final int MAX_BYTES = 4 << 20;
+  }
+
+  /**
+   * Asks for the {@link ClientReply.ReadLog} after a position. It needs the admin role.
+   *
+   * @param savedPosition the node may discard the requests up to this position
+   */
+  public record GetReadLog(long afterPosition, long savedPosition) implements Body {}
+
   /** Asks for {@link ClientReply.Sources}. It needs the admin role. */
   public record DescribeSources(long knownEpoch) implements Body {}
 

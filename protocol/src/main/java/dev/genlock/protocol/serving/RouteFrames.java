@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * key:     text deployment, text manifestId
  * state:   key, i64 epoch, optional text activeManifestId, i64 routeId, list of view, list of i32,
  *          optional (u8 errorCode, text message), optional state, optional text activeModel,
- *          optional (i64 watchEpoch, i64 watchEndMicros)
+ *          optional (i64 watchEpoch, i64 watchEndMicros), f64 logFraction
  * view:    i32 number, text fingerprint, i32 keyspaceId, i32 sourceId
  * </pre>
  *
@@ -162,6 +162,7 @@ final class RouteFrames {
       putLong(state.watch().epoch());
       putLong(state.watch().endMicros());
     }
+    putLong(Double.doubleToLongBits(state.logFraction()));
   }
 
   private static RouteState readState(ByteBuffer frame) {
@@ -196,7 +197,8 @@ final class RouteFrames {
         refusal,
         replacement,
         activeModel,
-        watch);
+        watch,
+        frame.getDouble());
   }
 
   private void putOptionalText(@Nullable String text) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     may read that one; otherwise null
  * @param activeModel the model version that was promoted with the active manifest, or null
  * @param watch null unless clients must count the missing values of this route
+ * @param logFraction the share of reads that the client logs
  */
 public record RouteState(
     RouteKey key,
@@ -28,7 +29,8 @@ public record RouteState(
     @Nullable Refusal refusal,
     @Nullable RouteState replacement,
     @Nullable String activeModel,
-    @Nullable Watch watch) {
+    @Nullable Watch watch,
+    double logFraction) {
   /** Creates a state without request views, a replacement, a model or a watch. */
   public RouteState(
       RouteKey key,
@@ -37,7 +39,7 @@ public record RouteState(
       long routeId,
       List<View> views,
       @Nullable Refusal refusal) {
-    this(key, epoch, activeManifestId, routeId, views, List.of(), refusal, null, null, null);
+    this(key, epoch, activeManifestId, routeId, views, List.of(), refusal, null, null, null, 0);
   }
 
   public RouteState withReplacement(RouteState active) {
@@ -51,7 +53,8 @@ public record RouteState(
         refusal,
         active,
         activeModel,
-        watch);
+        watch,
+        logFraction);
   }
 
   public RouteState withActiveModel(@Nullable String model) {
@@ -65,7 +68,8 @@ public record RouteState(
         refusal,
         replacement,
         model,
-        watch);
+        watch,
+        logFraction);
   }
 
   /**

@@ -78,7 +78,17 @@ class ClientFramesTest {
         List.of(new RouteState.View(1, "f", 2), new RouteState.View(3, "", 4));
     RouteState active =
         new RouteState(
-            key, 5, null, -6, views, List.of(7, 8), null, null, "v2", new RouteState.Watch(4, 10));
+            key,
+            5,
+            null,
+            -6,
+            views,
+            List.of(7, 8),
+            null,
+            null,
+            "v2",
+            new RouteState.Watch(4, 10),
+            0.25);
     RouteState.Refusal refusal = new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, "revoked");
     List<RouteState> states =
         List.of(new RouteState(key, 9, "a", 0, List.of(), refusal).withReplacement(active), active);

@@ -49,8 +49,11 @@ final class AccessRules {
           principal.checkDescribeSource(source.name(), source.number());
       case ClientRequest.ReadInputs _,
           ClientRequest.ReadChanges _,
-          ClientRequest.DescribeSources _ ->
+          ClientRequest.DescribeSources _,
+          ClientRequest.GetReadLog _ ->
           principal.checkAdmin();
+      case ClientRequest.LogReads log ->
+          principal.checkRead(log.key().deployment(), log.key().manifestId());
       case ClientRequest.Proxy proxy -> checkRequest(principal, proxy.unwrapRequest(), image);
       case ClientRequest.ResolveView _ -> principal.checkMonitor();
       case ClientRequest.Subscribe _,

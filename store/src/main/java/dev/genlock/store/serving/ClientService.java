@@ -46,6 +46,7 @@ public final class ClientService {
   private final RequestProxy proxy;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private final RouteIndex routeIndex;
+  private final HistoryFeed historyFeed = new HistoryFeed();
   private final ReadReports readReports = new ReadReports();
   private final WatchReports watchReports = new WatchReports();
   private volatile ServingView view;
@@ -353,6 +354,11 @@ public final class ClientService {
       }
       case ClientRequest.DescribeSources describe ->
           reply.accept(HistoryFeed.describeSources(session, describe));
+      case ClientRequest.LogReads log -> {
+        historyFeed.addReads(session, log);
+        reply.accept(new ClientReply.Done());
+      }
+      case ClientRequest.GetReadLog get -> reply.accept(historyFeed.getReads(session, get));
       case ClientRequest.ReportReads report -> {
         readReports.addReports(client.principal, report, image, loop.getNanoTime());
         reply.accept(new ClientReply.Done());

@@ -14,6 +14,7 @@ import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,8 @@ final class RouteStates {
         refusal,
         null,
         activeModel,
-        findWatch(deployment, key.manifestId()));
+        findWatch(deployment, key.manifestId()),
+        Objects.requireNonNull(deployment).logFraction());
   }
 
   /** Returns null unless the values that are read under {@code manifestId} are being counted. */

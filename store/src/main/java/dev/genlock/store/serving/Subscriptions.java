@@ -319,6 +319,7 @@ final class Subscriptions {
           || !Objects.equals(current.activeManifestId(), sent.activeManifestId())
           || !Objects.equals(current.activeModel(), sent.activeModel())
           || !Objects.equals(current.watch(), sent.watch())
+          || current.logFraction() != sent.logFraction()
           || !Objects.equals(current.refusal(), sent.refusal())) {
         subscription.routes.put(key, current);
         changed.add(current);

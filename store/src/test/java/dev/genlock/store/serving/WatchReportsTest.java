@@ -48,7 +48,7 @@ class WatchReportsTest {
   private static ClusterImage createImage(PromotionWatch.State state) {
     PromotionWatch watch = new PromotionWatch(7, 0, 0.1, List.of("m"), state, null, null);
     ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
-    editor.deployments.put(new Deployment("eta", "m", List.of(), null, watch));
+    editor.deployments.put(new Deployment("eta", "m", List.of(), null, watch, 0));
     return editor.toImage();
   }
 }

@@ -101,6 +101,22 @@ final class EntityRows {
             / lookupsPerRow);
   }
 
+  /** Reads only {@code identityFields}, which may not be null. The rows have no time. */
+  EntityRows(DuckDatabase database, TrainingSetRequest request, List<Field> identityFields) {
+    fields.addAll(identityFields);
+    files = DataFiles.findFiles(List.of(request.entityPattern()));
+    fileVersions = files.readVersions();
+    readFiles(
+        database,
+        request.fileOptions(),
+        List.of(),
+        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LOOKUP);
+  }
+
+  @Nullable Object getValue(int rowIndex, int fieldIndex) {
+    return rows.get(rowIndex)[fieldIndex];
+  }
+
   private void readFiles(
       DuckDatabase database,
       FileOptions options,
@@ -109,7 +125,12 @@ final class EntityRows {
     RowConsumer addRow =
         values -> {
           if (values[values.length - 1] == null) {
-            throw invalidArgument("column " + fields.getLast().name() + ": the time is null");
+            throw invalidArgument(
+                "column "
+                    + fields.getLast().name()
+                    + (fields.getLast().type() == ValueType.TIMESTAMP
+                        ? ": the time is null"
+                        : ": the value is null"));
           }
           if (rows.size() == maxRowCount || requestBytes > Runtime.getRuntime().maxMemory() / 2) {
             throw GenlockException.limitExceeded(

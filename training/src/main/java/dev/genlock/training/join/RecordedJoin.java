@@ -86,6 +86,11 @@ final class RecordedJoin {
         .orElse(null);
   }
 
+  static GenlockException createReadError(Object location, IOException cause) {
+    return new GenlockException(
+        ErrorCode.UNAVAILABLE, "cannot read the history in " + location + ": " + cause, cause);
+  }
+
   long getRowCount() {
     return timeline.getRowCount();
   }

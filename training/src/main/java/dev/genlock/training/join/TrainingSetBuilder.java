@@ -8,6 +8,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
@@ -16,6 +17,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Staleness;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.log.Baseline;
 import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
@@ -104,7 +106,9 @@ public final class TrainingSetBuilder {
    */
   public static TrainingSetResult build(TrainingSetRequest request) {
     try (DuckDatabase database = new DuckDatabase()) {
-      return new TrainingSetBuilder(database, request).runJoin();
+      TrainingSetBuilder builder = new TrainingSetBuilder(database, request);
+      String deployment = request.logDeployment();
+      return deployment == null ? builder.runJoin() : builder.runLogJoin(deployment);
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
     } catch (IOException | UncheckedIOException e) {
@@ -133,18 +137,41 @@ public final class TrainingSetBuilder {
             .mapToInt(binding -> binding.definition().inputs().size())
             .sum();
     EntityRows entities = new EntityRows(database, request, lookupsPerRow + inputCount);
-    List<Selection> selections = new ArrayList<>(List.of(entities.writeTable(database)));
-    warnings.addAll(entities.getFiles().warnings());
-    if (!entities.getOtherColumns().isEmpty()) {
-      selections.add(LabelColumns.createSelection(database, entities, request, warnings));
-    }
-    String query = createQuery(selections);
+    String query = writeEntityTables(entities);
     for (SourceUse source : sources) {
       joinSource(source, entities);
     }
     for (RequestJoin join : requests) {
       join.writeTable(database, entities, inputsByAlias);
     }
+    return finishOutputs(query, entities);
+  }
+
+  private TrainingSetResult runLogJoin(String deployment) throws SQLException, IOException {
+    checkOutputs(List.of());
+    LogJoin join = new LogJoin(database, request, deployment);
+    String query = writeEntityTables(join.entities);
+    for (int index = 0; index < views.size(); index++) {
+      join.writeTable(manifest.views().get(index), views.get(index));
+    }
+    for (int index = 0; index < requests.size(); index++) {
+      join.writeTable(manifest.requestViews().get(index), requests.get(index).getColumns());
+    }
+    warnings.addAll(join.listWarnings());
+    return finishOutputs(query, join.entities);
+  }
+
+  /** Returns the query of the output. */
+  private String writeEntityTables(EntityRows entities) throws SQLException, IOException {
+    List<Selection> selections = new ArrayList<>(List.of(entities.writeTable(database)));
+    warnings.addAll(entities.getFiles().warnings());
+    if (!entities.getOtherColumns().isEmpty()) {
+      selections.add(LabelColumns.createSelection(database, entities, request, warnings));
+    }
+    return createQuery(selections);
+  }
+
+  private TrainingSetResult finishOutputs(String query, EntityRows entities) throws IOException {
     writeOutputs(query, entities.getRowCount());
     List<TrainingSetResult.Feature> features =
         manifest.features().stream().map(feature -> getView(feature).summarize(feature)).toList();
@@ -162,7 +189,8 @@ public final class TrainingSetBuilder {
     List<String> patterns = new ArrayList<>(List.of(request.entityPattern()));
     sources.forEach(source -> patterns.addAll(source.history().listAllPatterns()));
     List<DataLocation> usedFiles = new ArrayList<>(DataFiles.findFiles(patterns).paths());
-    for (DataLocation output : List.of(request.outputFile(), request.manifestFile())) {
+    for (DataLocation output :
+        List.of(request.outputFile(), request.manifestFile(), request.getBaselineFile())) {
       FileEntry entry = output.findEntry();
       if ((entry != null && entry.isDirectory())
           || (output instanceof LocalLocation(Path path)
@@ -295,8 +323,7 @@ public final class TrainingSetBuilder {
       join =
           new RecordedJoin(directory, source, lookbackMicros, lookupCount, getKey, getTimeMicros);
     } catch (IOException e) {
-      throw new GenlockException(
-          ErrorCode.UNAVAILABLE, "cannot read the history in " + directory + ": " + e, e);
+      throw RecordedJoin.createReadError(directory, e);
     }
     historyRowCount += join.getRowCount();
     return (bindingIndex, firstLookup, rowCount) -> {
@@ -437,6 +464,16 @@ public final class TrainingSetBuilder {
             file -> {
               copyRows(query, expectedRowCount, file);
               request.manifestFile().writeFile(manifest::write);
+              request
+                  .getBaselineFile()
+                  .writeBytes(
+                      JsonCodec.getMapper()
+                          .writeValueAsBytes(
+                              new Baseline(
+                                  manifest.id(),
+                                  manifest.features().stream()
+                                      .map(feature -> getView(feature).createBaseline(feature))
+                                      .toList())));
             });
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param entityPattern a file, directory or glob of entity rows
  * @param timeColumn the column of the entity rows that holds the time to read at
  * @param historyLocation the output of a history node, for the sources that {@code histories} lacks
+ * @param logDeployment if not null, the features are those that this deployment logged there
  */
 public record TrainingSetRequest(
     Manifest manifest,
@@ -24,6 +25,7 @@ public record TrainingSetRequest(
     String timeColumn,
     Map<GenerationName, History> histories,
     @Nullable DataLocation historyLocation,
+    @Nullable String logDeployment,
     FileOptions fileOptions,
     DataLocation outputFile,
     DataLocation manifestFile) {
@@ -61,6 +63,12 @@ public record TrainingSetRequest(
    * @param asOfTime null for the newest event time in the files
    */
   public record Snapshot(String pattern, @Nullable Instant asOfTime) {}
+
+  /** Returns the file for the distributions of the features, beside {@code manifestFile}. */
+  DataLocation getBaselineFile() {
+    return DataLocation.parse(
+        manifestFile.toString().replaceFirst("(\\.manifest)?\\.json$", "") + ".baseline.json");
+  }
 
   boolean isCsvOutput() {
     return outputFile.toString().toLowerCase(Locale.ROOT).endsWith(".csv");

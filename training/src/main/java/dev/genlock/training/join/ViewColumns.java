@@ -8,16 +8,17 @@ import dev.genlock.core.manifest.ManifestBinding;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.RowLayout;
+import dev.genlock.history.log.Baseline;
+import dev.genlock.history.log.Distribution;
 import dev.genlock.ingest.file.DuckDatabase;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values and statuses of the features that a manifest selects from one view of any kind. */
@@ -31,7 +32,8 @@ final class ViewColumns {
   private final RowLayout layout;
   private final List<String> featureNames;
   private final int[] columns;
-  private final long[][] statusCounts;
+  private final String fingerprint;
+  private final List<Distribution.Builder> distributions;
   private final List<String> expressions;
 
   /** Selects the features of {@code manifest} that belong to {@code binding}. */
@@ -49,7 +51,8 @@ final class ViewColumns {
             .toList();
     columns =
         featureNames.stream().mapToInt(binding.getTrainedDefinition()::findFeatureIndex).toArray();
-    statusCounts = new long[columns.length][STATUSES.length];
+    fingerprint = Objects.requireNonNull(binding.getFingerprintsByNumber().get(generation));
+    distributions = Stream.generate(Distribution.Builder::new).limit(columns.length).toList();
     List<ValueType> types = new ArrayList<>();
     for (int column : columns) {
       types.addAll(List.of(layout.getType(column), ValueType.INT32));
@@ -86,7 +89,7 @@ final class ViewColumns {
       FeatureStatus status = fresh ? layout.getStatus(row, 0, columns[index]) : rowStatus;
       values[2 * index] = fresh ? layout.getValue(row, 0, columns[index]) : null;
       values[2 * index + 1] = status.ordinal();
-      statusCounts[index][status.ordinal()]++;
+      distributions.get(index).addValue(status, values[2 * index]);
     }
   }
 
@@ -110,10 +113,22 @@ final class ViewColumns {
   }
 
   TrainingSetResult.Feature summarize(ManifestFeature feature) {
-    Map<FeatureStatus, Long> counts = new EnumMap<>(FeatureStatus.class);
-    for (FeatureStatus status : STATUSES) {
-      counts.put(status, statusCounts[featureNames.indexOf(feature.name())][status.ordinal()]);
-    }
-    return new TrainingSetResult.Feature(feature.toString(), generation, counts);
+    return new TrainingSetResult.Feature(
+        feature.toString(), generation, getDistribution(feature).statusCounts());
+  }
+
+  /** Leaves out the INCOMPLETE rows, which a model is not trained on. */
+  Baseline.Feature createBaseline(ManifestFeature feature) {
+    Distribution distribution = getDistribution(feature);
+    distribution.statusCounts().remove(FeatureStatus.INCOMPLETE);
+    return new Baseline.Feature(feature.toString(), fingerprint, distribution);
+  }
+
+  private Distribution getDistribution(ManifestFeature feature) {
+    return distributions.get(featureNames.indexOf(feature.name())).build();
+  }
+
+  RowLayout getLayout() {
+    return layout;
   }
 }

@@ -229,6 +229,7 @@ class AggregateJoinTest {
                 new TrainingSetRequest.History(
                     List.of(historyFile.toString()), List.of(), List.of(), null, completeSince)),
             null,
+            null,
             FileOptions.DEFAULT,
             DataLocation.of(output),
             DataLocation.of(directory.resolve("output.json"))));

@@ -469,6 +469,7 @@ class TrainingSetBuilderTest {
                 new GenerationName("stats", 1),
                 new TrainingSetRequest.History(List.of(bucket + "/hist*"), List.of(), null)),
             null,
+            null,
             FileOptions.DEFAULT,
             bucket.resolve("out/output.csv"),
             bucket.resolve("out/output.json")));
@@ -489,6 +490,7 @@ class TrainingSetBuilderTest {
             new GenerationName("stats", 1),
             new TrainingSetRequest.History(
                 List.of(directory.resolve(historyPattern).toString()), snapshots, null)),
+        null,
         null,
         FileOptions.DEFAULT,
         DataLocation.of(directory.resolve(outputFileName)),

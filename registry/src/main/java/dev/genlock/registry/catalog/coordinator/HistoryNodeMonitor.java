@@ -1,7 +1,11 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.EpochReply;
@@ -36,12 +40,14 @@ final class HistoryNodeMonitor {
             .setPreparation(
                 (request, context) -> context.services.historyNode.handleReport(request, context))
             .setEdit((request, command) -> registerNode(command.editor, request.node())),
+        RequestHandler.forChange(AdminRequest.SetLogFraction.class)
+            .setEdit((request, command) -> setLogFraction(command.editor, request)),
         RequestHandler.forQuery(
             AdminRequest.GetHistoryNode.class,
             (_, context) -> requireNode(context.leader.stateMachine.getState().historyNode())));
   }
 
-  static HistoryNodeReply requireNode(@Nullable HistoryNodeReply node) {
+  private static HistoryNodeReply requireNode(@Nullable HistoryNodeReply node) {
     if (node == null) {
       throw new GenlockException(
           ErrorCode.NOT_FOUND,
@@ -76,6 +82,25 @@ final class HistoryNodeMonitor {
               problems = report.problems();
               return reply;
             });
+  }
+
+  private static void setLogFraction(CatalogEditor editor, AdminRequest.SetLogFraction request) {
+    Deployment deployment = editor.image.deployments.find(request.deployment());
+    if (!(request.fraction() >= 0 && request.fraction() <= 1)) {
+      throw invalidArgument(
+          "sample is " + request.fraction() + "; expected a fraction from 0 to 1");
+    } else if (deployment == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "deployment " + formatValue(request.deployment()) + " does not exist");
+    } else if (request.fraction() > 0) {
+      requireNode(editor.historyNode);
+    }
+    editor.image.deployments.put(deployment.withLogFraction(request.fraction()));
+    editor.recordChange(
+        "log",
+        deployment.name() + " with sample " + request.fraction(),
+        List.of(deployment.name()));
   }
 
   private static void registerNode(CatalogEditor editor, HistoryNodeReply node) {

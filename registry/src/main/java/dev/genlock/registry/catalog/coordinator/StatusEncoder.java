@@ -96,7 +96,8 @@ final class StatusEncoder {
         deployment.readsByManifest(),
         deployment.activeModel(),
         deployment.rollbackModel(),
-        deployment.watch());
+        deployment.watch(),
+        deployment.logSample());
   }
 
   private static StatusReply replaceLists(

@@ -343,7 +343,8 @@ final class StatusReporter {
         usage.getReadsByManifest(name),
         deployment.activeModel(),
         rollbackModel,
-        WatchStatus.fromWatch(deployment.watch()));
+        WatchStatus.fromWatch(deployment.watch()),
+        deployment.logFraction());
   }
 
   /** Returns the generations that {@code route} serves, followed by its request views. */
