@@ -32,6 +32,7 @@
     <module>ingest</module>
     <module>history</module>
     <module>training</module>
+    <module>backup</module>
     <module>launcher</module>
     <module>cli</module>
     <module>harness</module>
@@ -190,6 +191,11 @@
       <dependency>
         <groupId>dev.genlock</groupId>
         <artifactId>genlock-training</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.genlock</groupId>
+        <artifactId>genlock-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,7 +14,7 @@
   <description>The genlock command.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-registry,*:genlock-store,*:genlock-gateway,*:genlock-ingest,*:genlock-history,*:genlock-training,*:genlock-launcher</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-location,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-aggregate,*:genlock-registry,*:genlock-store,*:genlock-gateway,*:genlock-ingest,*:genlock-history,*:genlock-training,*:genlock-backup,*:genlock-launcher</allowed.modules>
   </properties>
 
   <dependencies>
@@ -37,6 +37,10 @@
     <dependency>
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-training</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-backup</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.genlock</groupId>

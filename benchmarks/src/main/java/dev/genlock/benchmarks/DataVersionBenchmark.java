@@ -134,10 +134,19 @@ public final class DataVersionBenchmark {
     deleteTree(backup);
     timeStep("backup", () -> runCommand("backup", "--output", backup));
     BitSet keys = new BitSet();
-    try (var files = Files.newDirectoryStream(backup, "*.rows");
-        var input =
-            new DataInputStream(
-                new BufferedInputStream(Files.newInputStream(files.iterator().next())))) {
+    try (var files = Files.newDirectoryStream(backup, "*.rows")) {
+      for (Path file : files) {
+        verifyFile(file, version, keys);
+      }
+    }
+    if (keys.nextClearBit(0) != rowCount || keys.length() != rowCount) {
+      throw new IllegalStateException(keys.cardinality() + " keys; expected " + rowCount);
+    }
+    return backup;
+  }
+
+  private static void verifyFile(Path file, int version, BitSet keys) throws IOException {
+    try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       for (int length = input.readInt(); length > 0; length = input.readInt()) {
         byte[] block = input.readNBytes(length);
         for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
@@ -153,10 +162,6 @@ public final class DataVersionBenchmark {
         }
       }
     }
-    if (keys.nextClearBit(0) != rowCount || keys.length() != rowCount) {
-      throw new IllegalStateException(keys.cardinality() + " keys; expected " + rowCount);
-    }
-    return backup;
   }
 
   private void timeStart(String name) throws Exception {

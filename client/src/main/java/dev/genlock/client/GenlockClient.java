@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -374,11 +373,6 @@ public final class GenlockClient implements AutoCloseable {
   /** See {@link BulkClient#scan}. */
   public void scan(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
     bulk.scan(keyspaceId, tableId, consumer);
-  }
-
-  /** See {@link BulkClient#scanNumberedBlocks}. */
-  public void scanNumberedBlocks(int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer) {
-    bulk.scanNumberedBlocks(keyspaceId, tableId, consumer);
   }
 
   public CompletableFuture<Void> scanAsync(int keyspaceId, int tableId, Consumer<byte[]> consumer) {

@@ -195,7 +195,7 @@ class BackupEndToEndTest {
   private static void assertDamageIsRefused(TestCluster cluster, Path backup) throws IOException {
     try (Stream<Path> listing = Files.list(backup)) {
       List<Path> files = listing.toList();
-      assertThat(files).hasSize(5);
+      assertThat(files).hasSizeGreaterThanOrEqualTo(5);
       for (Path file : files) {
         byte[] content = Files.readAllBytes(file);
         byte[] changed = content.clone();

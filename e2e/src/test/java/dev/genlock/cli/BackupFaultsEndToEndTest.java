@@ -9,8 +9,8 @@ import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.location.DataLocation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,10 +38,10 @@ class BackupFaultsEndToEndTest {
       manifest = fillCluster(original);
       original.waitUntilReplicated();
       String leader = original.findRegistryLeader();
-      Path rowFile = backup.resolve("source-1.rows");
+
       runWithFault(
               original,
-              () -> Files.exists(rowFile) && Files.size(rowFile) > 0,
+              () -> hasSavedRows(backup),
               () -> List.of("store-1", leader).forEach(original.getProcesses()::killNode),
               "backup",
               "--output=" + backup)
@@ -75,6 +75,11 @@ class BackupFaultsEndToEndTest {
           .assertSuccess();
       assertAllRowsAreServed(restored, manifest);
     }
+  }
+
+  /** Until the rows are copied, only their files have any content. */
+  private static boolean hasSavedRows(Path backup) throws IOException {
+    return DataLocation.of(backup).listChildren().stream().anyMatch(file -> file.sizeBytes() > 0);
   }
 
   /** Runs a command, and injects {@code fault} once it has made progress and before it ends. */

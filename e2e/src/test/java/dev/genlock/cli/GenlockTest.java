@@ -87,9 +87,6 @@ class GenlockTest {
 
   @ParameterizedTest
   @CsvSource({
-    "--output, backup --output s3://backups/monday",
-    "--output, backup -o=gs:/backups/monday",
-    "DIR, restore s3://backups/monday",
     "ROWS, push stats@1 https://example.invalid/rows.json",
     "PATH, apply file:///definitions.yaml",
     "MANIFEST, promote eta=s3://models/manifest.json",
@@ -110,6 +107,9 @@ class GenlockTest {
       strings = {
         "load stats@1 a.csv abfss://lake@account/rows",
         "load stats@1 s3:/bucket/rows",
+        "load stats@1=gs://bucket/rows",
+        "backup -o=gs:/backups/monday",
+        "restore s3a://backups/monday",
         "training-set --manifest m --entities e -o o --source stats@1=hdfs://history"
       })
   void otherSchemeThanS3IsRefusedAsADataLocation(String command) {

@@ -2,11 +2,12 @@ package dev.genlock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.cli.erasure.ErasureFile;
+import dev.genlock.backup.ErasureFile;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.LocalNode;
 import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,9 @@ class SalvageLossEndToEndTest {
 
   @Test
   void droppedErasureStaysDropped() throws IOException {
-    assertThat(ErasureFile.read(salvageOneStore("dropped").resolve("erasures.bin"))).isEmpty();
+    assertThat(
+            ErasureFile.read(DataLocation.of(salvageOneStore("dropped").resolve("erasures.bin"))))
+        .isEmpty();
   }
 
   @Test

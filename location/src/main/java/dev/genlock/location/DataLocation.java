@@ -119,6 +119,19 @@ public sealed interface DataLocation permits LocalLocation, S3Location {
     return createFile(file -> Files.write(file, content));
   }
 
+  /**
+   * Creates or replaces this file with the content of {@code original}, which must not change any
+   * more. It is a hard link within a file system, and the server makes the copy within S3.
+   */
+  default void copyFrom(DataLocation original) throws IOException {
+    writeFile(
+        file -> {
+          try (InputStream input = original.openInput()) {
+            Files.copy(input, file);
+          }
+        });
+  }
+
   /** Durably deletes this file or empty directory, if it exists. */
   void deleteFile() throws IOException;
 

@@ -144,6 +144,17 @@ public record LocalLocation(Path path) implements DataLocation {
     return isCreated[0];
   }
 
+  @Override
+  public void copyFrom(DataLocation original) throws IOException {
+    createDirectories(getDirectory(path));
+    if (original instanceof LocalLocation(Path originalPath)
+        && Files.getFileStore(originalPath).equals(Files.getFileStore(getDirectory(path)))) {
+      writeFile(file -> Files.createLink(file, originalPath));
+    } else {
+      DataLocation.super.copyFrom(original);
+    }
+  }
+
   private void publishFile(FileProducer producer, FileProducer publisher) throws IOException {
     Path directory = getDirectory(path);
     createDirectories(directory);

@@ -27,6 +27,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * @param key without a trailing slash, and empty for the bucket itself
  */
 public record S3Location(String bucket, String key) implements DataLocation {
+  /** S3 copies at most 5 GB in one request. */
+  private static final long MAX_COPY_BYTES = 5_000_000_000L;
+
   static S3Location parseBucketAndKey(String text) {
     String[] parts = text.split("/", 2);
     if (!parts[0].matches("[\\w.-]+")) {
@@ -185,6 +188,24 @@ public record S3Location(String bucket, String key) implements DataLocation {
   @Override
   public boolean createFile(FileProducer producer) throws IOException {
     return new S3Upload(this, /* isExclusive= */ true).uploadFile(producer);
+  }
+
+  @Override
+  public void copyFrom(DataLocation original) throws IOException {
+    if (original instanceof S3Location source
+        && source.readHead().contentLength() <= MAX_COPY_BYTES) {
+      call(
+          client ->
+              client.copyObject(
+                  request ->
+                      request
+                          .sourceBucket(source.bucket)
+                          .sourceKey(source.key)
+                          .destinationBucket(bucket)
+                          .destinationKey(key)));
+    } else {
+      DataLocation.super.copyFrom(original);
+    }
   }
 
   @Override

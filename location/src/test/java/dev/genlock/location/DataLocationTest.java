@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataLocationTest {
@@ -93,6 +94,17 @@ class DataLocationTest {
                         }))
         .hasMessage("producer failed");
     assertThat(root.listFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void copyOutlivesItsOriginal(boolean isOriginalS3, boolean isCopyS3) throws IOException {
+    DataLocation original = createRoot(isOriginalS3).resolve("a +ü/file");
+    DataLocation copy = createRoot(isCopyS3).resolve("b/file");
+    original.writeBytes(new byte[] {1, 2});
+    copy.copyFrom(original);
+    original.deleteFile();
+    assertThat(copy.readBytes()).containsExactly(1, 2);
   }
 
   @Test

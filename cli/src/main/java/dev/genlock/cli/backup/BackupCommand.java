@@ -1,147 +1,129 @@
 package dev.genlock.cli.backup;
 
+import dev.genlock.backup.BackupDirectory;
+import dev.genlock.backup.BackupIndex;
+import dev.genlock.backup.BackupSeries;
+import dev.genlock.backup.BackupWriter;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.RowProgressBar;
 import dev.genlock.client.GenlockClient;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.Erasure;
-import dev.genlock.core.image.SourceGeneration;
-import dev.genlock.core.row.Timestamps;
-import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.admin.CatalogReply;
-import dev.genlock.protocol.admin.HistoryReply;
-import dev.genlock.protocol.admin.StatusReply;
-import dev.genlock.registry.catalog.machine.CatalogExport;
+import dev.genlock.core.definition.Durations;
+import dev.genlock.location.DataLocation;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
-/**
- * Copies the catalog and then the source rows. In that order, the saved writer positions never
- * claim a row that the backup lacks.
- */
+/** Writes one backup, or a series of them. */
 @Command(
     name = "backup",
     description = "Save the catalog and all source rows of a serving cluster in a directory.")
 public final class BackupCommand implements Callable<Integer> {
-  private static final int MAX_EXPORT_ATTEMPT_COUNT = 3;
-
+  @Spec private CommandSpec command;
   @Mixin private GatewayOptions gatewayOptions;
   @Mixin private Output output;
 
   @Option(
       names = {"-o", "--output"},
       required = true,
-      paramLabel = "DIR",
-      description = "A new or empty directory.")
-  private Path outputDirectory;
+      paramLabel = "LOCATION",
+      description =
+          "A new or empty directory, local or s3://. With --every or --keep, the directory of a series.")
+  private String outputDirectory;
+
+  @Option(
+      names = "--base",
+      paramLabel = "LOCATION",
+      description =
+          "An earlier backup of this cluster, whose unchanged files are reused. A series uses its newest.")
+  private @Nullable String baseDirectory;
+
+  @Option(
+      names = "--every",
+      paramLabel = "DURATION",
+      description = "Keep running, and add a backup to the series at this interval, such as 1h.")
+  private @Nullable String interval;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "COUNT",
+      description =
+          "Add the backup to a series, and then delete all but its COUNT newest. Default: keep all.")
+  private @Nullable Integer keptCount;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BackupIndex index;
-    try (GenlockClient client = gatewayOptions.connectToStores();
-        RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
-      index = writeBackup(client, bar);
+    if (keptCount != null && keptCount < 1) {
+      throw new ParameterException(
+          command.commandLine(), "--keep is " + keptCount + "; expected at least 1");
     }
-    output.printResult(
-        index,
-        () ->
-            "Saved backup %s in %s: the catalog and %d rows, with every write before %s."
-                .formatted(index.id(), outputDirectory, index.countRows(), index.time()));
+    if (baseDirectory != null && isSeries()) {
+      throw new ParameterException(
+          command.commandLine(), "--base does not apply with --every or --keep");
+    }
+    Duration period = interval == null ? null : Durations.parse(interval);
+    if (interval != null && (period == null || !period.isPositive())) {
+      throw new ParameterException(
+          command.commandLine(), "--every is " + interval + "; expected a positive duration");
+    }
+    long startNanos = System.nanoTime();
+    // A wrong address, token or directory ends the command instead of being retried for ever.
+    writeBackup();
+    while (period != null) {
+      Thread.sleep(period.minusNanos(System.nanoTime() - startNanos));
+      startNanos = System.nanoTime();
+      try {
+        writeBackup();
+      } catch (IOException | RuntimeException e) {
+        output.printMessage(
+            "error: the backup failed, and the next follows on schedule: " + e.getMessage());
+      }
+    }
     return ExitCodes.SUCCESS;
   }
 
-  private BackupIndex writeBackup(GenlockClient client, RowProgressBar bar)
-      throws IOException, InterruptedException {
-    CatalogReply catalog = fetchCatalog(client);
-    BackupDirectory directory = BackupDirectory.create(outputDirectory);
-    StatusReply status = client.callAdmin(new AdminRequest.GetStatus(null, List.of(), List.of()));
-    bar.startPhase(
-        "Copying", status.sources().stream().mapToLong(StatusReply.Source::rowCount).sum());
-    List<BackupIndex.Source> sources =
-        new RowCopier(client, directory, bar).copySources(catalog.sources());
-    CatalogReply finalCatalog = fetchCatalog(client);
-    checkRetentions(catalog, finalCatalog);
-    checkRecoveries(catalog.epoch(), CatalogExport.decodeCatalog(finalCatalog.catalog()).history());
-    // These include the erasures of rows that were copied meanwhile.
-    List<Erasure> erasures = client.callAdmin(new AdminRequest.ExportErasures()).records();
-    return directory.writeCatalog(catalog, sources, erasures, finalCatalog.time(), false);
+  private boolean isSeries() {
+    return interval != null || keptCount != null;
   }
 
-  /**
-   * The saved catalog lacks the gap of a later recovery, whose shard may have been copied after it.
-   */
-  static void checkRecoveries(long savedEpoch, List<HistoryReply.Entry> history) {
-    for (HistoryReply.Entry entry : history) {
-      if (entry.epoch() > savedEpoch && entry.action().equals(HistoryReply.RECOVER_SHARD)) {
-        throw new GenlockException(
-            ErrorCode.CONFLICT,
-            entry.summary() + " was recovered during the backup; start a new backup");
+  private void writeBackup() throws IOException, InterruptedException {
+    DataLocation location = DataLocation.parse(outputDirectory);
+    BackupSeries series = new BackupSeries(location);
+    BackupDirectory base =
+        baseDirectory == null ? null : BackupSeries.openBackup(DataLocation.parse(baseDirectory));
+    BackupIndex index;
+    try (GenlockClient client = gatewayOptions.connectToStores();
+        RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
+      BackupWriter writer = new BackupWriter(client, bar);
+      if (isSeries()) {
+        BackupDirectory backup = series.addBackup(writer);
+        location = backup.getLocation();
+        index = backup.readIndex();
+      } else {
+        index = writer.writeBackup(location, base);
       }
     }
-  }
-
-  /** Refuses if a source may have removed rows that the retention in {@code savedCatalog} keeps. */
-  static void checkRetentions(CatalogReply savedCatalog, CatalogReply finalCatalog) {
-    long nowMicros = Timestamps.toMicros(finalCatalog.time());
-    Map<Integer, SourceGeneration> finalSources =
-        CatalogExport.decodeCatalog(finalCatalog.catalog()).image().sources();
-    for (SourceGeneration saved :
-        CatalogExport.decodeCatalog(savedCatalog.catalog()).image().sources().values()) {
-      SourceGeneration current = finalSources.get(saved.id());
-      if (current == null
-          || computeExpiryMicros(current, nowMicros) > computeExpiryMicros(saved, nowMicros)) {
-        throw new GenlockException(
-            ErrorCode.CONFLICT,
-            "source %s@%d %s during the backup; start a new backup"
-                .formatted(
-                    saved.definition().name(),
-                    saved.number(),
-                    current == null ? "was retired" : "got a shorter retention"));
-      }
-    }
-  }
-
-  /** Returns the event time before which any retention so far may have removed rows. */
-  private static long computeExpiryMicros(SourceGeneration source, long nowMicros) {
-    return Math.max(
-        source.getRetentionFloorMicros(nowMicros),
-        Objects.requireNonNullElse(source.expiredBeforeMicros(), Long.MIN_VALUE));
-  }
-
-  /** Returns the whole catalog. A new leader has no export of the old one, so that starts again. */
-  private static CatalogReply fetchCatalog(GenlockClient client) {
-    for (int attempt = 1; ; attempt++) {
-      CatalogReply first = client.callAdmin(new AdminRequest.ExportCatalog());
-      List<byte[]> parts = new ArrayList<>(List.of(first.catalog()));
-      try {
-        while (parts.size() < first.partCount()) {
-          parts.add(
-              client
-                  .callAdmin(new AdminRequest.GetCatalogPart(first.exportId(), parts.size()))
-                  .bytes());
-        }
-        return new CatalogReply(
-            first.clusterId(),
-            first.epoch(),
-            first.time(),
-            first.sources(),
-            CatalogReply.joinParts(parts));
-      } catch (GenlockException e) {
-        if (e.getCode() != ErrorCode.CONFLICT || attempt == MAX_EXPORT_ATTEMPT_COUNT) {
-          throw e;
-        }
-      }
+    String text =
+        "Saved backup %s in %s: the catalog and %d rows, with every write before %s."
+            .formatted(index.id(), location, index.countRows(), index.time());
+    long reusedCount = index.countReusedRows();
+    output.printResult(
+        index,
+        () ->
+            reusedCount == 0
+                ? text
+                : "%s%nReused the files of %s."
+                    .formatted(text, Output.formatCount(reusedCount, "unchanged row")));
+    if (keptCount != null) {
+      series.deleteOldBackups(keptCount);
     }
   }
 }

@@ -1,11 +1,12 @@
 package dev.genlock.cli.command;
 
+import dev.genlock.backup.RowProgress;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Shows one progress bar on stderr for each phase of a command that processes rows. */
-public final class RowProgressBar implements AutoCloseable {
+public final class RowProgressBar implements RowProgress, AutoCloseable {
   private final boolean visible;
   private @Nullable ProgressBar bar;
 
@@ -13,6 +14,7 @@ public final class RowProgressBar implements AutoCloseable {
     this.visible = visible;
   }
 
+  @Override
   public synchronized void startPhase(String name, long rowCount) {
     close();
     if (visible) {
@@ -27,6 +29,7 @@ public final class RowProgressBar implements AutoCloseable {
     }
   }
 
+  @Override
   public synchronized void addRows(long rowCount) {
     if (bar != null) {
       bar.stepBy(rowCount);

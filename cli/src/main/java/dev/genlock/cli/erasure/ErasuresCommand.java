@@ -1,5 +1,6 @@
 package dev.genlock.cli.erasure;
 
+import dev.genlock.backup.ErasureFile;
 import dev.genlock.cli.command.ChangeCommand;
 import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.Output;
@@ -8,6 +9,8 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.launcher.credentials.Authority;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.LocalLocation;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureChangeReply;
 import dev.genlock.protocol.admin.ErasureReply;
@@ -62,22 +65,23 @@ public final class ErasuresCommand {
 
   @Command(name = "export", description = "Save all erasures, for 'genlock restore --erasures'.")
   static final class Export extends GatewayCommand {
-    @Parameters(paramLabel = "FILE", description = "The file to write or replace.")
-    private Path file;
+    @Parameters(paramLabel = "LOCATION", description = "The file to write or replace.")
+    private String file;
 
     @Override
     protected void execute() throws IOException {
-      Path directory = file.toAbsolutePath().getParent();
-      if (Files.isDirectory(file) || directory == null || !Files.isDirectory(directory)) {
+      DataLocation location = DataLocation.parse(file);
+      if (location instanceof LocalLocation(Path path)
+          && (Files.isDirectory(path) || !Files.isDirectory(path.resolveSibling(".")))) {
         throw GenlockException.invalidArgument(
-            "FILE is " + file + "; expected a file in an existing directory");
+            "LOCATION is " + file + "; expected a file in an existing directory");
       }
       List<Erasure> records;
       try (GenlockClient client = connectToStores()) {
         records = client.callAdmin(new AdminRequest.ExportErasures()).records();
       }
-      ErasureFile.checkReplacement(file, records);
-      Authority.writePrivateFile(file, ErasureFile.encode(records));
+      ErasureFile.checkReplacement(location, records);
+      location.writeFile(path -> Authority.writePrivateFile(path, ErasureFile.encode(records)));
       long keyCount = records.stream().mapToLong(Erasure::getKeyCount).sum();
       output.printResult(
           new KeyCount(keyCount),
@@ -87,15 +91,15 @@ public final class ErasuresCommand {
 
   @Command(name = "import", description = "Apply the exported erasures that the cluster lacks.")
   static final class Import extends GatewayCommand {
-    @Parameters(paramLabel = "FILE", description = "An export, or erasures.bin of a backup.")
-    private Path file;
+    @Parameters(paramLabel = "LOCATION", description = "An export, or erasures.bin of a backup.")
+    private String file;
 
     @Option(names = "--wait", description = "Wait until no store node's directory holds the rows.")
     private boolean wait;
 
     @Override
     protected void execute() throws IOException {
-      List<Erasure> records = ErasureFile.read(file);
+      List<Erasure> records = ErasureFile.read(DataLocation.parse(file));
       try (GenlockClient client = connectToStores()) {
         long keyCount = ErasureFile.importRecords(client, records);
         ErasureFile.waitForErasures(

@@ -7,6 +7,7 @@ import dev.genlock.client.topology.Topology;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyHash;
@@ -15,10 +16,7 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -80,43 +78,73 @@ public final class BulkClient {
    * thread. Tombstones are included, and after a failover a row may be seen twice.
    */
   public void scan(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
-    scanNumberedBlocks(keyspaceId, tableId, (block, index) -> consumer.accept(block));
-  }
-
-  /**
-   * As {@link #scan}, with the number of earlier blocks that still count, empty ones aside. After a
-   * failover or reshard it falls, and the rows of the other blocks are passed again.
-   */
-  public void scanNumberedBlocks(int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer) {
-    scanBlocks(keyspaceId, tableId, consumer, () -> true);
+    scanWhile(
+        keyspaceId,
+        tableId,
+        block -> {
+          consumer.accept(block);
+          return true;
+        });
   }
 
   /** As {@link #scan}, until {@code consumer} returns false. */
   public void scanWhile(int keyspaceId, int tableId, Predicate<byte[]> consumer) {
-    AtomicBoolean continues = new AtomicBoolean(true);
-    scanBlocks(
-        keyspaceId,
-        tableId,
-        (block, index) -> continues.set(continues.get() && consumer.test(block)),
-        continues::get);
-  }
-
-  private void scanBlocks(
-      int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer, BooleanSupplier continues) {
     TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId, SCAN_GROUP_SIZE);
     TableScan.Pages pages = context.await(scan::fetchNextPages);
     while (true) {
       // The next pages travel while the consumer runs.
       CompletableFuture<TableScan.Pages> next = pages.isLast() ? null : scan.fetchNextPages();
-      int index = pages.firstIndex();
-      for (byte[] block : pages.blocks().isEmpty() ? List.of(new byte[0]) : pages.blocks()) {
-        consumer.accept(block, index++);
-      }
-      if (next == null || !continues.getAsBoolean()) {
+      if (!pages.blocks().stream().allMatch(consumer) || next == null) {
         return;
       }
       pages = context.await(() -> next);
     }
+  }
+
+  /** Returns the shards that together hold the keyspace's rows, until it reshards. */
+  public List<Integer> fetchShardIds(int keyspaceId) {
+    return context.await(
+        () ->
+            retrier.send(
+                ErrorCode.UNAVAILABLE,
+                () -> topology.findPrimaryLink(keyspaceId, 0),
+                ClientRequest.Ping::new,
+                reply ->
+                    topology.getShardMap(keyspaceId).listShards().stream()
+                        .map(shard -> shard.id)
+                        .toList()));
+  }
+
+  /**
+   * Fetches one page from the shard's primary. It fails with CONFLICT if the shard's scan must
+   * start again, or if the keyspace no longer has the shard.
+   */
+  public CompletableFuture<ClientReply.ScanPage> fetchPageAsync(
+      int keyspaceId, ClientRequest.Scan scan) {
+    return retrier.send(
+        ErrorCode.UNAVAILABLE,
+        () -> {
+          Topology.Shard shard = findShard(keyspaceId, scan.shardId());
+          // Any reply will do to report a shard that is gone.
+          return shard == null
+              ? topology.findPrimaryLink(keyspaceId, 0)
+              : topology.findPrimaryLink(shard);
+        },
+        () -> scan,
+        reply -> {
+          if (findShard(keyspaceId, scan.shardId()) == null) {
+            throw new GenlockException(
+                ErrorCode.CONFLICT, "shard " + scan.shardId() + " was replaced during the scan");
+          }
+          return RequestRetrier.expectReply(reply, ClientReply.ScanPage.class);
+        });
+  }
+
+  private Topology.@Nullable Shard findShard(int keyspaceId, int shardId) {
+    return topology.getShardMap(keyspaceId).listShards().stream()
+        .filter(shard -> shard.id == shardId)
+        .findAny()
+        .orElse(null);
   }
 
   /** Returns the source row of {@code key}, and the columns that each feature reads. */

@@ -30,18 +30,8 @@ final class TableScan {
   private final List<byte[]> blocks = new ArrayList<>();
   private int groupStartIndex;
 
-  /** The blocks that precede {@link #blocks}, without those of an abandoned attempt. */
-  private int blockCount;
-
-  private int blockCountBeforeGroup;
-
-  /**
-   * Row blocks, none of which is empty.
-   *
-   * @param firstIndex the number of earlier blocks that still count. It falls when a group or the
-   *     table starts again.
-   */
-  record Pages(List<byte[]> blocks, int firstIndex, boolean isLast) {}
+  /** Row blocks, none of which is empty. */
+  record Pages(List<byte[]> blocks, boolean isLast) {}
 
   private static final class ShardScan {
     final int shardIndex;
@@ -101,7 +91,7 @@ final class TableScan {
     if (shardMap.isKnown() && !shards.equals(shardMap.listShards())) {
       boolean isFirstPage = shards.isEmpty();
       shards = shardMap.listShards();
-      blockCountBeforeGroup = 0;
+
       startGroup(0);
       if (isFirstPage) {
         unfinishedScans.set(0, scan);
@@ -110,10 +100,10 @@ final class TableScan {
     return shards.isEmpty() ? null : topology.findPrimaryLink(getShard(scan));
   }
 
-  /** Abandons the running scans, and the blocks since the last finished group. */
+  /** Abandons the running scans, and the blocks that were not taken yet. */
   private void startGroup(int startIndex) {
     groupStartIndex = startIndex;
-    blockCount = blockCountBeforeGroup;
+
     blocks.clear();
     unfinishedScans.clear();
     for (int index = startIndex; index < Math.min(shards.size(), startIndex + groupSize); index++) {
@@ -146,13 +136,13 @@ final class TableScan {
 
   private Pages takePages() {
     List<byte[]> takenBlocks = List.copyOf(blocks);
-    int firstIndex = blockCount;
+
     blocks.clear();
-    blockCount += takenBlocks.size();
+
     if (unfinishedScans.isEmpty()) {
-      blockCountBeforeGroup = blockCount;
+
       startGroup(groupStartIndex + groupSize);
     }
-    return new Pages(takenBlocks, firstIndex, unfinishedScans.isEmpty());
+    return new Pages(takenBlocks, unfinishedScans.isEmpty());
   }
 }

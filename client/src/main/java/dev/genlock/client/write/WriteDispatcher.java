@@ -313,7 +313,7 @@ public final class WriteDispatcher {
   private void enqueueRows(Call call, RowBlockReader reader) {
     Map<QueueKey, Fragment> openFragments = new LinkedHashMap<>();
     // Spares most rows the hash of a queue key.
-    Map<Topology.Shard, @Nullable Fragment> lastFragments = new IdentityHashMap<>(4);
+    IdentityHashMap<Topology.Shard, @Nullable Fragment> lastFragments = new IdentityHashMap<>(4);
     byte[] block = reader.getBuffer();
     // A shard's share of a bulk write is predictable, so its buffer rarely has to grow.
     int expectedBytes =

@@ -3,6 +3,7 @@ package dev.genlock.ingest.load;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.client.WriteResult;
+import dev.genlock.client.bulk.BlockUploader;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
@@ -223,10 +224,14 @@ public final class FileLoader {
       Function<byte[], CompletableFuture<WriteResult>> writeBlock,
       String failureContext) {
     progress.onPhaseStarted(Phase.WRITE, validated.getRowCount() - input.getTiedRowCount());
-    BlockUploader uploader =
-        new BlockUploader(writeBlock, source.definition().countGroupings(), progress);
+    BlockUploader uploader = new BlockUploader(progress::onRowsProcessed);
+    // The client buffers a copy of each block for each grouping.
+    int copyCount = source.definition().countGroupings();
     try {
-      input.readBlocks(uploader::uploadBlock);
+      input.readBlocks(
+          (block, rowCount) ->
+              uploader.uploadBlock(
+                  block.length * copyCount, rowCount, () -> writeBlock.apply(block)));
       WriteResult saved = uploader.awaitSavedRows();
       return saved.includeDroppedRows(saved.rowCount() + input.getTiedRowCount());
     } catch (GenlockException e) {

@@ -113,9 +113,20 @@ public record ClientReply(long requestId, Body body) {
   /** A view generation as of {@code epoch}. */
   public record View(ViewGeneration view, long epoch) implements Body {}
 
-  /** A row block, and the cursor of the next page or null at the end. */
+  /**
+   * A row block, and the cursor of the next page or null at the end.
+   *
+   * @param tableVersion only on the first page: a text that this shard never repeats once the table
+   *     has changed
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  public record ScanPage(byte[] rows, ClientRequest.@Nullable ScanCursor next) implements Body {}
+  public record ScanPage(
+      byte[] rows, ClientRequest.@Nullable ScanCursor next, @Nullable String tableVersion)
+      implements Body {
+    public ScanPage(byte[] rows, ClientRequest.@Nullable ScanCursor next) {
+      this(rows, next, null);
+    }
+  }
 
   /** A key's source row, or null, and the source columns that each feature of a view reads. */
   @SuppressWarnings("ArrayRecordComponent")

@@ -172,9 +172,15 @@ public record ClientRequest(long requestId, Body body) {
    * {@link ClientReply.ScanPage}. A scan visits every key that was saved before it began.
    *
    * @param cursor null for the first page. CONFLICT means that the scan must start again.
+   * @param knownVersion if the table still has this version, the first page is empty and the last
    */
-  public record Scan(int shardId, int tableId, @Nullable ScanCursor cursor)
-      implements Body, PrimaryRequest {}
+  public record Scan(
+      int shardId, int tableId, @Nullable ScanCursor cursor, @Nullable String knownVersion)
+      implements Body, PrimaryRequest {
+    public Scan(int shardId, int tableId, @Nullable ScanCursor cursor) {
+      this(shardId, tableId, cursor, null);
+    }
+  }
 
   /** Asks the shard's primary for {@link ClientReply.Inputs}. It needs the admin role. */
   @SuppressWarnings("ArrayRecordComponent")

@@ -166,15 +166,21 @@ public final class ShardService {
               + scan.shardId()
               + " changed during the scan");
     }
-    RowBlockWriter rows = new RowBlockWriter();
+    // One process leads a term, and a current primary is not in the middle of an entry.
+    String tableVersion =
+        table == null || cursor != null
+            ? null
+            : replica.getTerm() + "." + table.getVersionId() + "." + table.getChangeCount();
+    RowBlockWriter rows = new RowBlockWriter(cursor == null ? 0 : limits.chunkBytes() / 4 * 5);
     long nextPosition =
-        table == null
+        table == null || (tableVersion != null && tableVersion.equals(scan.knownVersion()))
             ? Table.SCAN_END
             : table.getRows().scan(position, limits.chunkBytes(), scan.tableId(), rows);
     return new ClientReply.ScanPage(
         DerivedColumns.removeColumns(rows),
         nextPosition == Table.SCAN_END
             ? null
-            : new ClientRequest.ScanCursor(replica.getTerm(), nextPosition | versionBits));
+            : new ClientRequest.ScanCursor(replica.getTerm(), nextPosition | versionBits),
+        tableVersion);
   }
 }

@@ -86,6 +86,11 @@ public final class ShardTable {
     return newestRow.eventTimeMicros;
   }
 
+  /** Returns a number that grows with every change of the served version's rows in this process. */
+  public long getChangeCount() {
+    return copy.getChangeCount();
+  }
+
   void invalidateCopies() {
     copy.invalidate();
     stagedCopy.invalidate();

@@ -1,4 +1,4 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -9,7 +9,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.launcher.cluster.Directories;
+import dev.genlock.location.DataLocation;
 import dev.genlock.store.state.MergeInput;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
@@ -139,8 +139,8 @@ final class RowSpool implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    Directories.deleteTree(directory);
+  public void close() throws IOException {
+    DataLocation.of(directory).deleteDirectory();
   }
 
   private void addRows(

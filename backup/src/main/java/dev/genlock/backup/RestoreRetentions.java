@@ -1,4 +1,4 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.SourceDefinition;
@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class RestoreRetentions {
   private final Map<String, String> statedRetentions;
 
   /** By source id, the time of the oldest row that had not expired when the backup began. */
-  private final Map<Integer, Long> oldestRowMicros = new HashMap<>();
+  private final Map<Integer, Long> oldestRowMicros = new ConcurrentHashMap<>();
 
   /**
    * {@code statedRetentions} maps {@code source} or {@code source@N} to the durations of {@code
@@ -68,18 +69,21 @@ final class RestoreRetentions {
     return changes;
   }
 
-  void recordRows(int sourceId, byte[] block) {
+  /** Returns the row count of {@code block}. Thread-safe. */
+  int recordRows(int sourceId, byte[] block) {
+    int rowCount = 0;
     long floorMicros =
         Objects.requireNonNull(sources.get(sourceId))
             .getRetentionFloorMicros(Timestamps.toMicros(index.time()));
     long oldestMicros = getOldestMicros(sourceId);
-    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); rowCount++) {
       long rowMicros = RowTrailer.getExpiryMicros(block, row.getRowOffset(), row.getRowLength());
       if (rowMicros >= floorMicros) {
         oldestMicros = Math.min(oldestMicros, rowMicros);
       }
     }
-    oldestRowMicros.put(sourceId, oldestMicros);
+    oldestRowMicros.merge(sourceId, oldestMicros, Math::min);
+    return rowCount;
   }
 
   /**

@@ -1,4 +1,4 @@
-package dev.genlock.ingest.load;
+package dev.genlock.client.bulk;
 
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.ErrorCode;
@@ -8,49 +8,48 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Writes row blocks with a bounded number of bytes in flight, and counts the saved rows. */
-final class BlockUploader {
+/**
+ * Writes row blocks with a bounded number of bytes in flight, and counts the saved rows.
+ * Thread-safe.
+ */
+public final class BlockUploader {
   private static final int MAX_BYTES_IN_FLIGHT = 32 << 20;
 
-  private final Function<byte[], CompletableFuture<WriteResult>> writeBlock;
-  private final int copyCount;
-  private final LoadProgress progress;
+  private final IntConsumer onRowsSaved;
   private final Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
   private final AtomicLong savedRowCount = new AtomicLong();
   private final AtomicLong supersededRowCount = new AtomicLong();
   private final AtomicLong tiedRowCount = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  /** The client buffers {@code copyCount} copies of each block, one for each grouping. */
-  BlockUploader(
-      Function<byte[], CompletableFuture<WriteResult>> writeBlock,
-      int copyCount,
-      LoadProgress progress) {
-    this.copyCount = copyCount;
-    this.writeBlock = writeBlock;
-    this.progress = progress;
+  public BlockUploader(IntConsumer onRowsSaved) {
+    this.onRowsSaved = onRowsSaved;
   }
 
-  /** Waits for capacity and sends the block. Throws if an earlier write failed. */
+  /**
+   * Waits for capacity, and starts a write for which the client buffers {@code byteCount} bytes.
+   * Throws if an earlier write failed.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback records the outcome.
-  void uploadBlock(byte[] block, int rowCount) {
-    int size = Math.min(block.length * copyCount, MAX_BYTES_IN_FLIGHT);
-
+  public void uploadBlock(
+      int byteCount, int rowCount, Supplier<CompletableFuture<WriteResult>> startWrite) {
+    int size = Math.min(byteCount, MAX_BYTES_IN_FLIGHT);
     freeBytes.acquireUninterruptibly(size);
     try {
       checkFailure();
-      writeBlock
-          .apply(block)
+      startWrite
+          .get()
           .whenComplete(
               (result, error) -> {
                 if (error == null) {
                   savedRowCount.addAndGet(rowCount);
                   supersededRowCount.addAndGet(result.supersededRowCount());
                   tiedRowCount.addAndGet(result.tiedRowCount());
-                  progress.onRowsProcessed(rowCount);
+                  onRowsSaved.accept(rowCount);
                 } else {
                   failure.compareAndSet(null, error);
                 }
@@ -63,7 +62,7 @@ final class BlockUploader {
   }
 
   /** Waits until every block is saved, and returns their row counts. */
-  WriteResult awaitSavedRows() {
+  public WriteResult awaitSavedRows() {
     freeBytes.acquireUninterruptibly(MAX_BYTES_IN_FLIGHT);
     freeBytes.release(MAX_BYTES_IN_FLIGHT);
     checkFailure();

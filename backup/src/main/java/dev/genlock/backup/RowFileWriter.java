@@ -1,4 +1,4 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,54 +7,31 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Writes row blocks, each after its length, and takes back those that a scan will repeat. The
- * checksum and most of the sync overlap the scan.
- */
+/** Writes row blocks, each after its length. The checksum and most of the sync overlap the scan. */
 final class RowFileWriter implements AutoCloseable {
-  private static final long SYNC_INTERVAL_BYTES = 32 << 20;
-
-  private record BlockStart(long offset, long rowCount, MessageDigest digest) {}
+  private static final long SYNC_INTERVAL_BYTES = 16 << 20;
 
   private final FileChannel channel;
-  private final List<BlockStart> starts = new ArrayList<>();
+
   private long rowCount;
-  private MessageDigest digest = BackupDirectory.createDigest();
+  private final MessageDigest digest = BackupDirectory.createDigest();
   private CompletableFuture<Void> sync = CompletableFuture.completedFuture(null);
   private long unsyncedBytes;
 
   RowFileWriter(Path file) throws IOException {
-    channel =
-        FileChannel.open(
-            file,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            StandardOpenOption.WRITE);
+    channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
   }
 
   long getRowCount() {
     return rowCount;
   }
 
+  /** An empty {@code block} is not saved. */
   void addBlock(byte[] block) {
-    putBlock(block, starts.size());
-  }
-
-  /** Replaces the blocks from {@code index} on. An empty {@code block} is not saved. */
-  void putBlock(byte[] block, int index) {
     try {
-      if (index < starts.size()) {
-        channel.truncate(starts.get(index).offset());
-        rowCount = starts.get(index).rowCount();
-        digest = starts.get(index).digest();
-        starts.subList(index, starts.size()).clear();
-      }
       if (block.length > 0) {
-        starts.add(new BlockStart(channel.position(), rowCount, copyDigest()));
         writeBlock(block);
         rowCount += BackupDirectory.countRows(block);
       }
@@ -91,14 +68,6 @@ final class RowFileWriter implements AutoCloseable {
       channel.force(false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private MessageDigest copyDigest() {
-    try {
-      return (MessageDigest) digest.clone();
-    } catch (CloneNotSupportedException e) {
-      throw new AssertionError(e);
     }
   }
 

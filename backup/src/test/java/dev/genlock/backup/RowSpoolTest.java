@@ -1,4 +1,4 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

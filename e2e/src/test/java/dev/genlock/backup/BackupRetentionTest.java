@@ -1,4 +1,4 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,10 +28,10 @@ class BackupRetentionTest {
       CatalogReply shortened = applyRetention(client, "1h");
       CatalogReply reverted = applyRetention(client, "never");
 
-      BackupCommand.checkRetentions(original, original);
-      BackupCommand.checkRetentions(shortened, reverted);
+      BackupWriter.checkRetentions(original, original);
+      BackupWriter.checkRetentions(shortened, reverted);
       for (CatalogReply finalCatalog : List.of(shortened, reverted)) {
-        assertThatThrownBy(() -> BackupCommand.checkRetentions(original, finalCatalog))
+        assertThatThrownBy(() -> BackupWriter.checkRetentions(original, finalCatalog))
             .hasMessageContaining("stats@1 got a shorter retention");
       }
     }

@@ -1,12 +1,11 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.genlock.cli.erasure.ErasureFile;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.control.RegistryPosition;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -29,17 +28,17 @@ class OutdatedInputTest {
             List.of());
     RegistryPosition outdated = new RegistryPosition("a", 9, 1);
 
-    SalvageCommand.checkNotOutdated(backup, List.of(outdated, new RegistryPosition("a", 10, 2)));
-    assertThatThrownBy(() -> SalvageCommand.checkNotOutdated(backup, List.of(outdated)))
+    Salvager.checkNotOutdated(backup, List.of(outdated, new RegistryPosition("a", 10, 2)));
+    assertThatThrownBy(() -> Salvager.checkNotOutdated(backup, List.of(outdated)))
         .hasMessageContaining("older than backup");
   }
 
   @Test
   void exportOfAnEmptyClusterDoesNotReplaceErasures(@TempDir Path directory) throws IOException {
     List<Erasure> records = List.of(new Erasure(1, 1, 1, "customer", new byte[16], new byte[16]));
-    Path file = directory.resolve("erasures.bin");
+    DataLocation file = DataLocation.of(directory.resolve("erasures.bin"));
     ErasureFile.checkReplacement(file, List.of());
-    Files.write(file, ErasureFile.encode(records));
+    file.writeBytes(ErasureFile.encode(records));
 
     ErasureFile.checkReplacement(file, records);
     assertThatThrownBy(() -> ErasureFile.checkReplacement(file, List.of()))

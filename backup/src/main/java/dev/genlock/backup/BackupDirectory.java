@@ -1,10 +1,13 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
-import dev.genlock.cli.command.Output;
-import dev.genlock.cli.erasure.ErasureFile;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
+import dev.genlock.location.LocalLocation;
+import dev.genlock.location.S3Location;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.registry.catalog.machine.CatalogExport;
@@ -16,9 +19,8 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -27,55 +29,78 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Owns the files of one backup. {@code SHA256SUMS} covers all others and is renamed into the
- * directory last, so a backup without it is incomplete. A row file is a sequence of row blocks,
- * each after its length as a big-endian int, and ends with length 0.
+ * Owns the files of one backup. {@code SHA256SUMS} covers all others and is written last, so a
+ * backup without it is incomplete. A row file is a sequence of row blocks, each after its length as
+ * a big-endian int, and ends with length 0. Thread-safe.
  */
-final class BackupDirectory {
+public final class BackupDirectory {
   private static final String INDEX_FILE = "backup.json";
   private static final String CATALOG_FILE = "catalog.bin";
   private static final String ERASURE_FILE = "erasures.bin";
   private static final String CHECKSUM_FILE = "SHA256SUMS";
   private static final String SEPARATOR = "  ";
-  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
 
-  private final Path directory;
-  private final Map<String, String> checksumsByFileName = new TreeMap<>();
+  private static final JsonMapper MAPPER =
+      JsonCodec.getMapper()
+          .rebuild()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
 
-  private BackupDirectory(Path directory) {
+  private final DataLocation directory;
+  private final Map<String, String> checksumsByFileName = new ConcurrentSkipListMap<>();
+
+  private BackupDirectory(DataLocation directory) {
     this.directory = directory;
   }
 
   /** Starts a backup in an empty directory, or in a new one that only its owner can read. */
-  static BackupDirectory create(Path directory) throws IOException {
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    try (Stream<Path> files = Files.list(directory)) {
-      if (files.findAny().isPresent()) {
-        throw GenlockException.invalidArgument(
-            "--output " + directory + " is not empty; name a new or empty directory");
-      }
+  static BackupDirectory create(DataLocation directory) throws IOException {
+    if (directory instanceof LocalLocation(Path path)) {
+      Files.createDirectories(
+          path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+    // The catalog's file, empty until the end, keeps a concurrent backup out.
+    if (!directory.listChildren().isEmpty()
+        || !directory.resolve(CATALOG_FILE).createBytes(new byte[0])) {
+      throw GenlockException.invalidArgument(
+          "--output " + directory + " is not empty; name a new or empty directory");
     }
     return new BackupDirectory(directory);
   }
 
+  static boolean isComplete(DataLocation directory) throws IOException {
+    FileEntry entry = directory.findEntry();
+    return entry != null
+        && entry.isDirectory()
+        && directory.resolve(CHECKSUM_FILE).findEntry() != null;
+  }
+
+  /** An interruption leaves an incomplete backup, and never a damaged one. */
+  static void delete(DataLocation directory) throws IOException {
+    directory.resolve(CHECKSUM_FILE).deleteFile();
+    directory.deleteDirectory();
+  }
+
   /** Opens a complete backup. Each method that reads a file verifies it. */
-  static BackupDirectory open(Path directory) throws IOException {
-    Path checksumFile = directory.resolve(CHECKSUM_FILE);
-    if (!Files.isRegularFile(checksumFile)) {
+  static BackupDirectory open(DataLocation directory) throws IOException {
+    DataLocation checksumFile = directory.resolve(CHECKSUM_FILE);
+    if (!isComplete(directory)) {
       throw GenlockException.invalidArgument(
           checksumFile + " is missing: the backup was interrupted, or the directory holds none");
     }
     BackupDirectory backup = new BackupDirectory(directory);
-    for (String line : Files.readAllLines(checksumFile, StandardCharsets.ISO_8859_1)) {
+    for (String line :
+        new String(checksumFile.readBytes(), StandardCharsets.ISO_8859_1).lines().toList()) {
       String[] fields = line.split(SEPARATOR, 2);
       if (fields.length == 2) {
         backup.checksumsByFileName.put(fields[1], fields[0]);
@@ -84,17 +109,50 @@ final class BackupDirectory {
     return backup;
   }
 
+  public DataLocation getLocation() {
+    return directory;
+  }
+
+  /** Saves the row blocks that {@code scan} passes to its argument, and returns their row count. */
+  long writeRows(String fileName, Consumer<RowFileWriter> scan) throws IOException {
+    long[] rowCount = {0};
+    directory
+        .resolve(fileName)
+        .writeFile(
+            file -> {
+              try (RowFileWriter writer = new RowFileWriter(file)) {
+                scan.accept(writer);
+                checksumsByFileName.put(fileName, HexFormat.of().formatHex(writer.writeEnd()));
+                rowCount[0] = writer.getRowCount();
+              }
+            });
+    return rowCount[0];
+  }
+
   /**
-   * Saves the row blocks that {@code scan} passes to its argument, instead of any earlier ones, and
-   * returns their row count.
+   * Takes over a row file of {@code base}, unless it is missing or damaged. A local file is
+   * verified, because a hard link would pass its damage on. S3 verifies its own copies.
    */
-  long writeRows(CatalogReply.SourceTable table, Consumer<RowFileWriter> scan) throws IOException {
-    String fileName = getRowFileName(table);
-    try (RowFileWriter writer = new RowFileWriter(directory.resolve(fileName))) {
-      scan.accept(writer);
-      syncFile(fileName, writer.writeEnd());
-      return writer.getRowCount();
+  boolean tryReuseRows(BackupDirectory base, String fileName) throws IOException {
+    String checksum = base.checksumsByFileName.get(fileName);
+    if (checksum == null) {
+      return false;
     }
+    try {
+      if (!(base.directory instanceof S3Location && directory instanceof S3Location)) {
+        base.readRows(fileName, _ -> {});
+      }
+      directory.resolve(fileName).copyFrom(base.directory.resolve(fileName));
+    } catch (NoSuchFileException | GenlockException e) {
+      return false;
+    }
+    checksumsByFileName.put(fileName, checksum);
+    return true;
+  }
+
+  void deleteRows(String fileName) throws IOException {
+    checksumsByFileName.remove(fileName);
+    directory.resolve(fileName).deleteFile();
   }
 
   /** Completes the backup, which is on disk when this returns. */
@@ -117,30 +175,31 @@ final class BackupDirectory {
             sources);
     writeFile(CATALOG_FILE, catalog.catalog());
     writeFile(ERASURE_FILE, ErasureFile.encode(erasures));
-    writeFile(INDEX_FILE, Output.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(index));
-    Path temporaryFile = directory.resolve(CHECKSUM_FILE + ".tmp");
-    Files.write(
-        temporaryFile,
-        checksumsByFileName.entrySet().stream()
-            .map(entry -> entry.getValue() + SEPARATOR + entry.getKey())
-            .toList());
-    syncPath(temporaryFile);
-    syncPath(directory);
-    Files.move(temporaryFile, directory.resolve(CHECKSUM_FILE), StandardCopyOption.ATOMIC_MOVE);
-    syncPath(directory);
-    syncPath(directory.resolve(".."));
+    writeFile(INDEX_FILE, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(index));
+    directory
+        .resolve(CHECKSUM_FILE)
+        .writeBytes(
+            checksumsByFileName.entrySet().stream()
+                .map(entry -> entry.getValue() + SEPARATOR + entry.getKey() + "\n")
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.ISO_8859_1));
+    if (directory.toAbsolute().getParent() instanceof LocalLocation(Path parent)) {
+      try (FileChannel channel = FileChannel.open(parent)) {
+        channel.force(true);
+      }
+    }
     return index;
   }
 
-  BackupIndex readIndex() throws IOException {
-    JsonNode index = Output.MAPPER.readTree(readFile(INDEX_FILE));
+  public BackupIndex readIndex() throws IOException {
+    JsonNode index = MAPPER.readTree(readFile(INDEX_FILE));
     int version = index.path("format_version").asInt(0);
     if (version < 1 || version > BackupIndex.FORMAT_VERSION) {
       throw GenlockException.invalidArgument(
           "%s has format_version %d; expected 1 to %d"
               .formatted(directory.resolve(INDEX_FILE), version, BackupIndex.FORMAT_VERSION));
     }
-    return Output.MAPPER.treeToValue(index, BackupIndex.class);
+    return MAPPER.treeToValue(index, BackupIndex.class);
   }
 
   /** Returns the catalog in the current format. */
@@ -162,13 +221,12 @@ final class BackupDirectory {
   }
 
   /** Passes on the row blocks. The checksum is known only after the last. */
-  void readRows(CatalogReply.SourceTable table, Consumer<byte[]> consumer) throws IOException {
-    String fileName = getRowFileName(table);
+  void readRows(String fileName, Consumer<byte[]> consumer) throws IOException {
     MessageDigest digest = createDigest();
     try (DataInputStream input =
         new DataInputStream(
             new BufferedInputStream(
-                new DigestInputStream(Files.newInputStream(directory.resolve(fileName)), digest),
+                new DigestInputStream(directory.resolve(fileName).openInput(), digest),
                 BUFFER_BYTES))) {
       for (int length = input.readInt(); length != 0; length = input.readInt()) {
         if (length < 0 || length > Connection.MAX_FRAME_BYTES) {
@@ -193,22 +251,13 @@ final class BackupDirectory {
     return rowCount;
   }
 
-  private static String getRowFileName(CatalogReply.SourceTable table) {
-    return "source-" + table.tableId() + ".rows";
-  }
-
   private void writeFile(String fileName, byte[] content) throws IOException {
-    Files.write(directory.resolve(fileName), content, StandardOpenOption.CREATE_NEW);
-    syncFile(fileName, createDigest().digest(content));
-  }
-
-  private void syncFile(String fileName, byte[] checksum) throws IOException {
-    syncPath(directory.resolve(fileName));
-    checksumsByFileName.put(fileName, HexFormat.of().formatHex(checksum));
+    directory.resolve(fileName).writeBytes(content);
+    checksumsByFileName.put(fileName, HexFormat.of().formatHex(createDigest().digest(content)));
   }
 
   private byte[] readFile(String fileName) throws IOException {
-    byte[] content = Files.readAllBytes(directory.resolve(fileName));
+    byte[] content = directory.resolve(fileName).readBytes();
     verifyChecksum(fileName, createDigest().digest(content));
     return content;
   }
@@ -225,12 +274,6 @@ final class BackupDirectory {
 
   private GenlockException createDamageError(String fileName, String defect) {
     return GenlockException.invalidArgument(directory.resolve(fileName) + " is damaged: " + defect);
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   static MessageDigest createDigest() {

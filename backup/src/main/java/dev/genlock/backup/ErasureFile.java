@@ -1,9 +1,11 @@
-package dev.genlock.cli.erasure;
+package dev.genlock.backup;
 
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureRecords;
@@ -11,8 +13,6 @@ import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.codec.MessageCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -41,16 +41,17 @@ public final class ErasureFile {
         MessageCodec.encodeVersioned(FORMAT_VERSION, new ErasureRecords(records)));
   }
 
-  public static List<Erasure> read(Path file) throws IOException {
-    if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
+  public static List<Erasure> read(DataLocation file) throws IOException {
+    FileEntry entry = file.findEntry();
+    if (entry != null && (entry.isDirectory() || entry.sizeBytes() > MAX_FILE_BYTES)) {
       throw createFormatError(file);
     }
-    return decode(file, Files.readAllBytes(file));
+    return decode(file, file.readBytes());
   }
 
   /** Refuses to replace an export by that of a new cluster, as a scheduled export would. */
-  public static void checkReplacement(Path file, List<Erasure> records) throws IOException {
-    if (records.isEmpty() && Files.exists(file) && hasRecords(file)) {
+  public static void checkReplacement(DataLocation file, List<Erasure> records) throws IOException {
+    if (records.isEmpty() && file.findEntry() != null && hasRecords(file)) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
           "the cluster has no erasures, but %s has; import them, or delete the file if all were dropped"
@@ -58,7 +59,7 @@ public final class ErasureFile {
     }
   }
 
-  private static boolean hasRecords(Path file) throws IOException {
+  private static boolean hasRecords(DataLocation file) throws IOException {
     try {
       return !read(file).isEmpty();
     } catch (GenlockException notAnExport) {
@@ -66,7 +67,7 @@ public final class ErasureFile {
     }
   }
 
-  public static List<Erasure> decode(Path file, byte[] bytes) {
+  public static List<Erasure> decode(DataLocation file, byte[] bytes) {
     byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
     if (content.length == 0 || !Arrays.equals(bytes, appendChecksum(content))) {
       throw createFormatError(file);
@@ -118,7 +119,7 @@ public final class ErasureFile {
         .array();
   }
 
-  private static GenlockException createFormatError(Path file) {
+  private static GenlockException createFormatError(DataLocation file) {
     return GenlockException.invalidArgument(
         file + " is damaged, or is not a file that 'genlock erasures export' wrote");
   }

@@ -1,6 +1,5 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
-import dev.genlock.cli.command.RowProgressBar;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -25,17 +25,16 @@ import java.util.stream.Collectors;
  */
 final class RowCopier {
   private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int CONCURRENT_SOURCE_COUNT = 4;
   private static final Duration SWITCH_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final GenlockClient client;
-  private final BackupDirectory directory;
-  private final RowProgressBar bar;
+  private final TableCopier tableCopier;
 
-  RowCopier(GenlockClient client, BackupDirectory directory, RowProgressBar bar) {
+  RowCopier(GenlockClient client, TableCopier tableCopier) {
     this.client = client;
-    this.directory = directory;
-    this.bar = bar;
+    this.tableCopier = tableCopier;
   }
 
   List<BackupIndex.Source> copySources(List<CatalogReply.SourceTable> tables)
@@ -47,11 +46,11 @@ final class RowCopier {
                     table -> Names.removeGroupingSuffix(GenerationName.parse(table.name()).name()),
                     LinkedHashMap::new,
                     Collectors.toList()));
-    List<BackupIndex.Source> sources = new ArrayList<>();
-    for (List<CatalogReply.SourceTable> generations : tablesByName.values()) {
-      sources.addAll(copyGenerations(generations));
+    try (Workers workers = new Workers(CONCURRENT_SOURCE_COUNT)) {
+      return workers.runTasks(List.copyOf(tablesByName.values()), this::copyGenerations).stream()
+          .flatMap(List::stream)
+          .toList();
     }
-    return sources;
   }
 
   private List<BackupIndex.Source> copyGenerations(List<CatalogReply.SourceTable> tables)
@@ -61,36 +60,27 @@ final class RowCopier {
       List<BackupIndex.Source> sources = new ArrayList<>();
       for (int index = 0; index < tables.size(); index++) {
         DataVersionsReply.Version version = versions.get(index);
+        List<BackupIndex.ShardFile> files = tableCopier.copyTable(tables.get(index));
         sources.add(
             new BackupIndex.Source(
                 tables.get(index),
-                copyRows(tables.get(index)),
-                new AdminRequest.CopiedVersion(version.version(), version.asOf())));
+                files.stream().mapToLong(BackupIndex.ShardFile::rowCount).sum(),
+                new AdminRequest.CopiedVersion(version.version(), version.asOf()),
+                files));
       }
       List<DataVersionsReply.Version> copiedVersions = versions;
       versions = fetchServedVersions(tables);
       if (versions.equals(copiedVersions)) {
         return sources;
       }
+      for (BackupIndex.Source source : sources) {
+        tableCopier.deleteFiles(source.table(), Objects.requireNonNull(source.shardFiles()));
+      }
     }
     throw new GenlockException(
         ErrorCode.CONFLICT,
         "source %s changed its data version during each of %d copies; pause its replace loads and start a new backup"
             .formatted(tables.getLast().name(), MAX_ATTEMPT_COUNT));
-  }
-
-  private long copyRows(CatalogReply.SourceTable table) throws IOException {
-    return directory.writeRows(
-        table,
-        writer ->
-            client.scanNumberedBlocks(
-                table.keyspaceId(),
-                table.tableId(),
-                (block, index) -> {
-                  long previousCount = writer.getRowCount();
-                  writer.putBlock(block, index);
-                  bar.addRows(writer.getRowCount() - previousCount);
-                }));
   }
 
   private List<DataVersionsReply.Version> fetchServedVersions(List<CatalogReply.SourceTable> tables)

@@ -1,4 +1,4 @@
-package dev.genlock.cli.backup;
+package dev.genlock.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,8 +35,8 @@ class BackupRecoveryTest {
       CatalogReply recovered = client.callAdmin(new AdminRequest.ExportCatalog());
       List<HistoryReply.Entry> history = CatalogExport.decodeCatalog(recovered.catalog()).history();
 
-      BackupCommand.checkRecoveries(recovered.epoch(), history);
-      assertThatThrownBy(() -> BackupCommand.checkRecoveries(savedEpoch, history))
+      BackupWriter.checkRecoveries(recovered.epoch(), history);
+      assertThatThrownBy(() -> BackupWriter.checkRecoveries(savedEpoch, history))
           .hasMessageContaining("shard 1 was recovered during the backup");
     }
   }
