@@ -10,3 +10,6 @@
 4. Do the promises hold when 5% of the stores and the registry's leader are killed, and a zone is cut off?
 
 The brief states its target for 1,000 machines, so no smaller cluster answers these. The clients get one core each, to keep the cluster small.
+
+There is time for one such run, so a rehearsal comes first: 12 voters and 24 replicas, each machine with its full load. It asks whether forwarding and cells, which have run only in the simulator
+and on one machine, keep up where packets and bytes are expensive.
