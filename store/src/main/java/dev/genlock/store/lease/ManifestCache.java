@@ -8,8 +8,10 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -22,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * active manifests are kept first.
  */
 final class ManifestCache {
-  private static final long PAUSE_NANOS = 10_000_000;
+  private static final long PAUSE_PER_FETCH_NANOS = 10_000_000;
+
+  /** Requests that arrive together share the commit with which the registry precedes a query. */
+  private static final int MAX_BATCH_SIZE = 50;
 
   /** Keeps the scans of a large catalog to about 1% of the loop's time. */
   private static final long SCAN_PAUSE_PER_ROUTE_NANOS = 10_000;
@@ -38,7 +43,11 @@ final class ManifestCache {
   private Map<String, Deployment> scannedDeployments = Map.of();
   private long nextScanNanos;
   private long byteCount;
-  private boolean isFetching;
+
+  /** The requests of the current batch that have no reply yet. */
+  private int fetchingCount;
+
+  private long nextFetchNanos;
 
   ManifestCache(
       EventLoop loop,
@@ -48,6 +57,7 @@ final class ManifestCache {
     this.maxByteCount = maxByteCount;
     this.callRegistry = callRegistry;
     nextScanNanos = loop.getNanoTime();
+    nextFetchNanos = nextScanNanos;
   }
 
   /** Returns the manifest id that the encoded {@code request} asks for, or null for any other. */
@@ -81,7 +91,7 @@ final class ManifestCache {
       nextScanNanos = loop.getNanoTime() + routeCount * SCAN_PAUSE_PER_ROUTE_NANOS;
       scanDeployments();
     }
-    fetchNextManifest();
+    fetchNextBatch();
   }
 
   private void scanDeployments() {
@@ -114,23 +124,38 @@ final class ManifestCache {
     }
   }
 
-  private void fetchNextManifest() {
-    if (isFetching || missingIds.isEmpty() || byteCount >= maxByteCount) {
+  private void fetchNextBatch() {
+    if (fetchingCount > 0 || byteCount >= maxByteCount || loop.getNanoTime() - nextFetchNanos < 0) {
       return;
     }
-    String id = missingIds.removeFirst();
-    isFetching = true;
-    callRegistry.accept(
-        AdminCodec.encodeRequest(new AdminRequest.GetManifest(id), AdminOptions.DEFAULT),
-        reply -> {
-          isFetching = false;
-          if (reply == null || AdminCodec.isFailure(reply)) {
-            missingIds.addLast(id);
-          } else {
-            addReply(id, reply);
-            loop.schedule(PAUSE_NANOS, this::fetchNextManifest);
-          }
-        });
+    List<String> ids = new ArrayList<>();
+    while (ids.size() < MAX_BATCH_SIZE && !missingIds.isEmpty()) {
+      ids.add(missingIds.removeFirst());
+    }
+    fetchingCount = ids.size();
+    for (String id : ids) {
+      callRegistry.accept(
+          AdminCodec.encodeRequest(new AdminRequest.GetManifest(id), AdminOptions.DEFAULT),
+          reply ->
+              handleReply(
+                  id, reply == null || AdminCodec.isFailure(reply) ? null : reply, ids.size()));
+    }
+  }
+
+  /** {@code reply} is null after a failure, which {@link #followImage} retries. */
+  private void handleReply(String id, byte @Nullable [] reply, int batchSize) {
+    if (reply == null) {
+      missingIds.addLast(id);
+    } else if (byteCount < maxByteCount) {
+      addReply(id, reply);
+    }
+    if (--fetchingCount == 0) {
+      long pauseNanos = batchSize * PAUSE_PER_FETCH_NANOS;
+      nextFetchNanos = loop.getNanoTime() + pauseNanos;
+      if (reply != null) {
+        loop.schedule(pauseNanos, this::fetchNextBatch);
+      }
+    }
   }
 
   private void addReply(String id, byte[] reply) {
