@@ -103,7 +103,8 @@ public final class ServerCommand implements Callable<Integer> {
             options.formatsDirectory(),
             options.vouchForDisk,
             options.getRollbackWindow(),
-            credentials);
+            credentials,
+            () -> ThreadPriority.setPriority(ThreadPriority.Role.REGISTRY_WORKER));
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     RegistrySupervisor server = RegistrySupervisor.start(settings, meters);
     MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady);

@@ -48,6 +48,8 @@ public final class ThreadPriority {
      * A registry node, whose leases and epochs reads wait for. It may share a store's processors.
      */
     REGISTRY(-10, 0, 0, 0),
+    /** Plans and executes a change, which takes a second for all deployments. */
+    REGISTRY_WORKER(0, 0, 0, 0),
     /** Work that no read waits for. */
     BACKGROUND(10, 0, 10, 0);
 
