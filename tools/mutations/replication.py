@@ -126,8 +126,8 @@ MUTATIONS = [
         [
             (
                 "ReadPlanner",
-                "shard.getPendingKeys()",
-                "PendingKeys.NONE",
+                "shard.getPendingKeys().mayContain",
+                "PendingKeys.NONE.mayContain",
             )
         ],
     ),
