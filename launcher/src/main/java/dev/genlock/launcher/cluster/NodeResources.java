@@ -155,13 +155,19 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-    if (role != NodeRole.REGISTRY) {
-      // Compiled code then covers branches that have not run yet. Otherwise the first rollout or
-      // fault
-      // discards it, and reads run in the interpreter; see journal/read-batching.md.
+    // Compiled code must cover the branches that have not run yet. Otherwise the first rollout or
+    // fault discards it, and reads run in the interpreter; see journal/read-batching.md.
+    if (role != NodeRole.REGISTRY && role != NodeRole.STORE) {
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     }
     if (role == NodeRole.STORE) {
+      // Without counts C2 compiles every branch, but keeps its cheap null and range checks. Reads
+      // take 7% less time than with no traps at all; see journal/read-loop-cost.md.
+      options.addAll(
+          List.of(
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:-C1ProfileBranches",
+              "-XX:-ProfileInterpreter"));
       // With this limit C2 abandons a method at once, and C1 compiles it without profiling.
       options.add("-XX:CompileCommand=quiet");
       options.add("-XX:CompileCommand=dontinline,dev.genlock.protocol.codec.MessageCodec::*");
