@@ -181,6 +181,9 @@ public sealed interface NodeMessage {
    */
   record ReshardReady(int shardId, long phaseEpoch) implements NodeMessage {}
 
+  /** A sealed shard has just committed or delivered some of its last rows. It has no reply. */
+  record SealProgress(long phaseEpoch) implements NodeMessage {}
+
   /**
    * The primary of a shard that clients use has committed all that the data version's state, which
    * began at {@code stateEpoch}, requires: the merge if it is MERGING, or the switch if it is

@@ -514,6 +514,7 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.ImagePartRequest request -> transfers.sendPart(connection::send, request);
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
+      case NodeMessage.SealProgress progress -> leader.getPlanner().recordSealProgress(progress);
       case NodeMessage.DelegateReport report -> leader.onDelegateReport(connection, report);
       case NodeMessage.DelegateQuery _,
           NodeMessage.ManifestQuery _,

@@ -181,6 +181,10 @@ public final class PlacementPlanner {
     return new ClusterCapacity(image, load, getMinHeapBytes.getAsLong());
   }
 
+  public void recordSealProgress(NodeMessage.SealProgress message) {
+    reshardPlanner.recordProgress(message.phaseEpoch(), loop.getNanoTime());
+  }
+
   public void recordReshardReady(NodeMessage.ReshardReady message) {
     reshardPlanner.recordReady(message, loop.getNanoTime());
   }

@@ -44,11 +44,16 @@ final class ReshardPlanner {
 
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Mismatch> mismatches = new HashMap<>();
-  private final Map<Long, Long> firstSeenNanosByPhaseEpoch = new HashMap<>();
+  private final Map<Long, Long> progressNanosByPhaseEpoch = new HashMap<>();
   private final Set<Long> timedOutSealEpochs = new HashSet<>();
 
   void recordReady(NodeMessage.ReshardReady message, long nowNanos) {
     reports.put(message.shardId(), new Report(message.phaseEpoch(), nowNanos));
+  }
+
+  /** A seal times out only after a time without progress, because slow links drain it slowly. */
+  void recordProgress(long phaseEpoch, long nowNanos) {
+    progressNanosByPhaseEpoch.replace(phaseEpoch, nowNanos);
   }
 
   /** Returns the next phase change of a running reshard, if one is due. */
@@ -66,7 +71,7 @@ final class ReshardPlanner {
 
       long elapsedNanos =
           nowNanos
-              - firstSeenNanosByPhaseEpoch.computeIfAbsent(reshard.phaseEpoch(), _ -> nowNanos);
+              - progressNanosByPhaseEpoch.computeIfAbsent(reshard.phaseEpoch(), _ -> nowNanos);
       boolean ready =
           areReady(keyspace.shardIds(), reshard, nowNanos)
               && areReady(reshard.idleShardIds(), reshard, nowNanos);
@@ -107,7 +112,7 @@ final class ReshardPlanner {
         image.keyspaces().values().stream().anyMatch(keyspace -> keyspace.reshard() != null);
     if (!isRunning) {
       reports.clear();
-      firstSeenNanosByPhaseEpoch.clear();
+      progressNanosByPhaseEpoch.clear();
       timedOutSealEpochs.clear();
     }
     mismatches.keySet().retainAll(layouts.keySet());

@@ -138,6 +138,9 @@ public final class ReshardParticipant {
               backlog);
     }
     writer.exporter.tick();
+    if (writer.exporter.takeProgress() && sealed) {
+      session.send(new NodeMessage.SealProgress(reshard.phaseEpoch()));
+    }
     return sealed
         ? writer.producer.hasNoWrites() && writer.exporter.isDrained()
         : writer.exporter.isNearlyDrained();

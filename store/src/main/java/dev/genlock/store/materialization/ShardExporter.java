@@ -54,6 +54,7 @@ final class ShardExporter {
   private final Map<Integer, Destination> destinations = new TreeMap<>();
   private final ArrayDeque<VersionScan> scans = new ArrayDeque<>();
   private long backlogBytes;
+  private boolean hasBacklogChanged;
 
   private static final class Destination {
     final ArrayDeque<RowBlockWriter> blocks = new ArrayDeque<>();
@@ -104,6 +105,13 @@ final class ShardExporter {
                 destination ->
                     destination.blocks.size() + destination.inFlight.size() <= 2
                         && destination.silentTicks < MAX_READY_SILENT_TICKS);
+  }
+
+  /** Returns whether rows were committed or delivered since the last call, and the scan is over. */
+  boolean takeProgress() {
+    boolean hasProgress = hasBacklogChanged && scans.isEmpty();
+    hasBacklogChanged = false;
+    return hasProgress;
   }
 
   /** Returns whether the new shards have saved every committed row. */
@@ -234,6 +242,7 @@ final class ShardExporter {
   }
 
   private void addBacklog(long byteCount) {
+    hasBacklogChanged = true;
     backlogBytes += byteCount;
     nodeBacklog.byteCount += byteCount;
   }
