@@ -7,9 +7,7 @@ MUTATIONS = [
         "delayed-acknowledgement",
         [("ShardReplica", "publisher.getVisibleNanos(), task", "context.loop.getNanoTime(), task")],
     ),
-    Mutation(
-        "delayed-voter-read", [("DeferredReads", "schedule != null && schedule.isVoter()", "false")]
-    ),
+    Mutation("delayed-voter-read", [("DeferredReads", "withheldNanos == 0", "true")]),
     Mutation("delayed-closure", [("ReadPlanner", "delayCheck.hasExpired()", "false")]),
     Mutation(
         "delayed-hold",
@@ -18,6 +16,28 @@ MUTATIONS = [
     Mutation(
         "delayed-undecided",
         [("DelayedEntries", "PendingKeys.collect(undecided)", "PendingKeys.NONE")],
+    ),
+    Mutation(
+        "forwarded-closure",
+        [("DelayedFollower", "log.getLastIndex() >= waiting.publication.getLastIndex()", "true")],
+    ),
+    Mutation(
+        "cell-refusal",
+        [("ShardState", "heldSources.contains(source.getId()) ? backfillEpoch : 0", "backfillEpoch")],
+    ),
+    Mutation(
+        "cell-page-index",
+        [("SourceCopier", "pages.getFirst().index() == log.getCommitIndex()", "true")],
+    ),
+    Mutation(
+        "cell-snapshot-donor",
+        [
+            (
+                "SnapshotDonor",
+                "replica.getState().getHeldSources().containsAll(request.sources())",
+                "true",
+            )
+        ],
     ),
     Mutation(
         "delayed-erasure",

@@ -66,16 +66,21 @@ class DelayedReplicaTest extends DelayedClusterFixture {
   }
 
   @Test
-  void votersAnswerSlowlyWithoutAnyReplica() {
+  void withoutAnyReplicaVotersWithholdOnlyTheRowsThatAreNotVisibleYet() {
     for (int number = 4; number <= 6; number++) {
-      getStore(number).crash(false, DOWN_NANOS);
+      getStore(number).crash(false, CUT_NANOS);
     }
     runUntil(() -> hasDelayedReaders(0));
     runForMillis(2000);
     readMillis.clear();
-    offerLoad(20, 0);
+    offerLoad(2000, WRITTEN_KEY_COUNT);
+    assertThat(awaitMaximum(readMillis)).isLessThan(50);
 
-    assertThat(awaitMaximum(readMillis)).isBetween(600L, 700L);
+    // The client must not take the withheld replies for overload, and shed reads.
+    for (int round = 0; round < 8; round++) {
+      offerLoad(1000, 0);
+    }
+    assertThat(awaitMaximum(readMillis)).isBetween(500L, 1000L);
   }
 
   /** The replicas hold entries whose indexes the recovered voter issues again. */

@@ -110,6 +110,9 @@ public abstract class ReadCall implements ReadTiming {
   /** The longest round trip of the round's replies, which bounds the error of that offset. */
   long maxRoundTripNanos;
 
+  /** The same without the time for which a voter withheld a reply. */
+  long maxQueueingNanos;
+
   /** The resolution of the route that the call waits or has waited for, or 0. */
   long routeRequestId;
 
@@ -294,6 +297,7 @@ public abstract class ReadCall implements ReadTiming {
     leaseEndNanos = nowNanos + suspendedNanos + Long.MAX_VALUE / 2;
     clusterTimeOffsetMicros = Long.MIN_VALUE;
     maxRoundTripNanos = 0;
+    maxQueueingNanos = 0;
     routeRequestId = 0;
     if (round > 0) {
       replyBytes = 0;

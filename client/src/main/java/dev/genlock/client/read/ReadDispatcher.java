@@ -273,6 +273,9 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     overload.recordReply(roundTripNanos, call.rowOffsets.length, arrivalNanos);
     call.epoch = Math.min(call.epoch, epoch);
     call.maxRoundTripNanos = Math.max(call.maxRoundTripNanos, roundTripNanos);
+    long serviceNanos = ReadFrames.getServiceNanos(frame, offset);
+    long withheldNanos = ReadFrames.isWithheld(frame, offset) ? serviceNanos : 0;
+    call.maxQueueingNanos = Math.max(call.maxQueueingNanos, roundTripNanos - withheldNanos);
     call.clusterTimeOffsetMicros =
         Math.max(call.clusterTimeOffsetMicros, clusterMicros - arrivalNanos / 1000);
     if (leaseEndNanos - call.leaseEndNanos < 0) {
@@ -280,8 +283,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     }
     call.missingLookupCount -= acceptedCount;
     if (call.missingLookupCount == 0) {
-      int serviceMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_SERVICE_TIME_OFFSET);
-      call.recordLastReply(attempt, arrivalNanos, serviceMicros * 1000L);
+      call.recordLastReply(attempt, arrivalNanos, serviceNanos);
       finishRound(call);
     }
   }
@@ -324,7 +326,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
       return;
     }
     overload.recordAnswer(
-        call.maxRoundTripNanos, call.rowOffsets.length, call.answeredCountAtSend, nowNanos);
+        call.maxQueueingNanos, call.rowOffsets.length, call.answeredCountAtSend, nowNanos);
     if (call.isProbe) {
       call.isProbe = false;
       loop.execute(() -> waiting.handleProbeSuccess(call));

@@ -1,5 +1,7 @@
 package dev.genlock.protocol.serving;
 
+import dev.genlock.core.row.LittleEndian;
+
 /**
  * The layout of read requests and replies. All numbers are little-endian.
  *
@@ -18,7 +20,8 @@ package dev.genlock.protocol.serving;
  * request's epoch is the newest that the client has seen; a node that is behind and cannot serve
  * the request renews its lease first. A row of length 0 does not exist. The reply is valid until
  * {@code leaseMicros} after the client sent the request. {@code serviceMicros} is the time since
- * the node took the request from its socket.
+ * the node took the request from its socket. Its highest bit says that a voter withheld the reply
+ * until its rows were visible, so that this time is no sign of overload.
  *
  * <p>A reply whose status is not {@link #STATUS_OK} holds the wire number of an error code there,
  * the node's epoch, and UTF-8 text instead of rows. ROUTE_UNKNOWN asks the client to resolve the
@@ -56,6 +59,8 @@ public final class ReadFrames {
   public static final int REPLY_SERVICE_TIME_OFFSET = 26;
   public static final int REPLY_HEADER_BYTES = 30;
 
+  private static final int WITHHELD_BIT = 1 << 31;
+
   public static final byte STATUS_OK = 0;
 
   /** The limit on keys times views in one request. */
@@ -65,4 +70,17 @@ public final class ReadFrames {
   public static final int MAX_REPLY_BYTES = 32 << 20;
 
   private ReadFrames() {}
+
+  public static void markWithheld(byte[] reply) {
+    int serviceMicros = LittleEndian.getInt(reply, REPLY_SERVICE_TIME_OFFSET);
+    LittleEndian.putInt(reply, REPLY_SERVICE_TIME_OFFSET, serviceMicros | WITHHELD_BIT);
+  }
+
+  public static boolean isWithheld(byte[] frame, int offset) {
+    return (LittleEndian.getInt(frame, offset + REPLY_SERVICE_TIME_OFFSET) & WITHHELD_BIT) != 0;
+  }
+
+  public static long getServiceNanos(byte[] frame, int offset) {
+    return (LittleEndian.getInt(frame, offset + REPLY_SERVICE_TIME_OFFSET) & ~WITHHELD_BIT) * 1000L;
+  }
 }

@@ -70,8 +70,7 @@ final class ReshardPlanner {
       }
 
       long elapsedNanos =
-          nowNanos
-              - progressNanosByPhaseEpoch.computeIfAbsent(reshard.phaseEpoch(), _ -> nowNanos);
+          nowNanos - progressNanosByPhaseEpoch.computeIfAbsent(reshard.phaseEpoch(), _ -> nowNanos);
       boolean ready =
           areReady(keyspace.shardIds(), reshard, nowNanos)
               && areReady(reshard.idleShardIds(), reshard, nowNanos);

@@ -9,7 +9,10 @@ import dev.genlock.store.replication.PeerMessage.Poll;
 import dev.genlock.store.replication.PeerMessage.Publication;
 import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.replication.PeerMessage.VisibilityBounds;
+import dev.genlock.store.state.InvisibleWrites;
 import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,6 +109,11 @@ final class Publisher {
             nowNanos,
             own == null ? 0 : own.suspendedNanos,
             replica.getState().getErasedEpoch()));
+    ShardState state = replica.getState();
+    InvisibleWrites.Write write =
+        new InvisibleWrites.Write(
+            PendingKeys.collect(List.of(entry)), DelayTimes.getLater(previousNanos, latestNanos));
+    state.setInvisibleWrites(state.getInvisibleWrites().withWrite(write, nowNanos));
     pacer.recordEntry(entry.getBytes().length);
   }
 
@@ -179,13 +187,14 @@ final class Publisher {
   }
 
   /** The entries of a checkpoint or snapshot have committed by now. */
-  private void followLog() {
+  void followLog() {
     if (diskVersion != log.getDiskVersion() || baseIndex + recent.size() != log.getCommitIndex()) {
       diskVersion = log.getDiskVersion();
       recent.clear();
       recentByteCount = 0;
       baseIndex = log.getCommitIndex();
       baseVisibleNanos = context.loop.getNanoTime() + MAX_DELAY_NANOS;
+      replica.getState().setInvisibleWrites(new InvisibleWrites(baseVisibleNanos, List.of()));
     }
   }
 

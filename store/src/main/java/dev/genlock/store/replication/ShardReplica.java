@@ -286,6 +286,10 @@ public final class ShardReplica {
       log.addCommitListener(publisher::recordEntry);
       state.setReadSchedule(ReadSchedule.createForVoter(context.loop));
     }
+    if (publisher != null) {
+      // The roster may make this node a reader of a snapshot that is not visible yet.
+      publisher.followLog();
+    }
     if (newRoster.term() > term) {
       advanceTerm(newRoster.term(), newRoster.primary(), findPrimaryProcess(newRoster));
     }

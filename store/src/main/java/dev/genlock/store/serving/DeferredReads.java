@@ -89,6 +89,7 @@ final class DeferredReads {
     private final List<ShardState> pinnedShards = new ArrayList<>();
     private ServingView view = currentView.get();
     private ReadPlanner.Plan plan = ReadPlanner.Plan.BLOCKED;
+    private List<DelayCheck.VoterRow> voterRows = List.of();
     private boolean hasRenewed;
     private boolean hasTimedOut;
     private int remainingShardCount;
@@ -113,7 +114,10 @@ final class DeferredReads {
             view,
             request,
             receivedNanos,
-            () -> plan = executor.planner.checkRequest(0, this::isCaughtUp));
+            () -> {
+              plan = executor.planner.checkRequest(0, this::isCaughtUp);
+              voterRows = executor.planner.delayCheck.copyVoterRows();
+            });
       }
       if (!hasRenewed && awaitedShards.isEmpty() && needsNewerImage(plan, view, request, 0)) {
         awaitRenewal();
@@ -194,19 +198,21 @@ final class DeferredReads {
     private void sendReply(byte[] frame, int offset, int length) {
       pinnedShards.forEach(ShardState::unpinRows);
       waitingBytes.addAndGet(-request.length - OVERHEAD_BYTES);
-      if (awaitedShards.stream()
-          .map(ShardState::getReadSchedule)
-          .noneMatch(schedule -> schedule != null && schedule.isVoter())) {
+      long nowNanos = owner.getLoop().getNanoTime();
+      long withheldNanos = DelayCheck.computeWithheldNanos(voterRows, nowNanos);
+      if (withheldNanos == 0) {
         destination.send(frame, offset, length);
         return;
       }
       byte[] reply = Arrays.copyOfRange(frame, offset, offset + length);
       waitingBytes.addAndGet(length);
-      DelayTimes.runAfterMaxDelay(
+      DelayTimes.runAt(
           owner.getLoop(),
+          nowNanos + withheldNanos,
           () -> {
             waitingBytes.addAndGet(-length);
             ReadExecutor.putServiceTime(reply, 0, owner.getLoop().getNanoTime() - receivedNanos);
+            ReadFrames.markWithheld(reply);
             destination.send(reply, 0, length);
           });
     }

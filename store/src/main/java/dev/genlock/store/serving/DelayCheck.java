@@ -2,6 +2,9 @@ package dev.genlock.store.serving;
 
 import dev.genlock.store.state.ReadSchedule;
 import dev.genlock.store.state.ShardState;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +12,30 @@ import org.jspecify.annotations.Nullable;
 final class DelayCheck {
   private @Nullable ReadSchedule firstToExpire;
   private long arrivalNanos;
+  private final List<VoterRow> voterRows = new ArrayList<>();
+
+  /** A row of a voter, which may be ahead of its visibility time. */
+  record VoterRow(ShardState shard, int sourceId, long keyHash) {}
+
+  /** Returns for how long a reply must be withheld. Must be called after the rows were read. */
+  static long computeWithheldNanos(List<VoterRow> rows, long nowNanos) {
+    VarHandle.loadLoadFence();
+    long withheldNanos = 0;
+    for (VoterRow row : rows) {
+      long visibleNanos = row.shard.getInvisibleWrites().getVisibleNanos(row.sourceId, row.keyHash);
+      withheldNanos = Math.max(withheldNanos, visibleNanos - nowNanos);
+    }
+    return withheldNanos;
+  }
+
+  List<VoterRow> copyVoterRows() {
+    return List.copyOf(voterRows);
+  }
 
   void reset() {
+    if (firstToExpire != null) {
+      voterRows.clear();
+    }
     firstToExpire = null;
   }
 
@@ -21,6 +46,9 @@ final class DelayCheck {
       int sourceId,
       long keyHash,
       Predicate<ShardState> isCaughtUp) {
+    if (schedule.isVoter()) {
+      voterRows.add(new VoterRow(shard, sourceId, keyHash));
+    }
     if (firstToExpire == null) {
       arrivalNanos = schedule.clock().getLeaseNanoTime();
     }

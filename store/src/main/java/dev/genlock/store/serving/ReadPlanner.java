@@ -76,7 +76,7 @@ final class ReadPlanner {
 
   private final ProjectorCache projectorCache = new ProjectorCache();
   private final List<ShardState> blockedShards = new ArrayList<>();
-  private final DelayCheck delayCheck = new DelayCheck();
+  final DelayCheck delayCheck = new DelayCheck();
   private int keysUntilSample;
   private int sampleCount;
   private int remainingProjectorCount;

@@ -9,7 +9,8 @@ import java.util.List;
  * @param deadlineNanos from then on, an entry that this replica lacks may be visible
  * @param batches the keys of the unapplied entries, in log order
  * @param undecided the keys of the entries of which no voter knows whether they have committed
- * @param isVoter true for a voter, whose tables are ahead. It holds every read, and then its reply.
+ * @param isVoter true for a voter, whose tables are ahead. It holds every read, and then the reply
+ *     until its rows are {@linkplain InvisibleWrites visible}.
  */
 public record ReadSchedule(
     EventLoop clock, long deadlineNanos, List<Batch> batches, Batch undecided, boolean isVoter) {

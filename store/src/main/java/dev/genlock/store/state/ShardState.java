@@ -61,6 +61,7 @@ public final class ShardState {
   private final AtomicInteger pinCount = new AtomicInteger();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private volatile @Nullable ReadSchedule readSchedule;
+  private volatile @Nullable InvisibleWrites invisibleWrites;
   private @Nullable Consumer<LogEntry> entryListener;
   private SourceSet loadedSources = SourceSet.ALL;
   private SourceSet heldSources = SourceSet.ALL;
@@ -178,6 +179,16 @@ public final class ShardState {
 
   public void setReadSchedule(ReadSchedule schedule) {
     readSchedule = schedule;
+  }
+
+  /** Requires a voter of a delayed shard. Thread-safe. */
+  public InvisibleWrites getInvisibleWrites() {
+    return Objects.requireNonNull(invisibleWrites);
+  }
+
+  /** Must precede the application of the writes. */
+  public void setInvisibleWrites(InvisibleWrites writes) {
+    invisibleWrites = writes;
   }
 
   public void setPendingKeys(PendingKeys keys) {
