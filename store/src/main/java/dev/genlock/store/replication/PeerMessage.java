@@ -260,6 +260,7 @@ public sealed interface PeerMessage {
    * @param entries all of those entries, or none
    * @param isComplete whether no later entry than these, other than the {@code undecided} ones, had
    *     committed when the poll arrived
+   * @param undecided with {@linkplain LogEntry#retainKeys only their keys}
    */
   record Publication(
       Poll poll,

@@ -49,6 +49,8 @@ final class Publisher {
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private long recentByteCount;
   private @Nullable Decision decision;
+  private List<LogEntry> undecidedEntries = List.of();
+  private List<LogEntry> undecidedKeys = List.of();
 
   /** The last entry before {@link #recent}, which is visible by {@link #baseVisibleNanos}. */
   private long baseIndex;
@@ -227,6 +229,16 @@ final class Publisher {
     }
   }
 
+  /** Every replica gets these with each poll, so they have no rows. */
+  private List<LogEntry> listUndecidedKeys() {
+    List<LogEntry> entries = log.getEntriesAfter(log.getCommitIndex());
+    if (!entries.equals(undecidedEntries)) {
+      undecidedEntries = entries;
+      undecidedKeys = entries.stream().map(LogEntry::retainKeys).toList();
+    }
+    return undecidedKeys;
+  }
+
   /** The one reply to a poll. */
   private final class PollAnswer {
     private final String nodeId;
@@ -287,8 +299,7 @@ final class Publisher {
       }
       if (isReader(lease)) {
         boolean isComplete = poll.heldIndex() + bounds.size() >= log.getCommitIndex();
-        List<LogEntry> undecided =
-            isCurrent || !isComplete ? List.of() : log.getEntriesAfter(log.getCommitIndex());
+        List<LogEntry> undecided = isCurrent || !isComplete ? List.of() : listUndecidedKeys();
         sendPublication(
             new Publication(
                 poll, nowNanos, suspendedNanos, bounds, entries, isComplete, undecided));

@@ -103,6 +103,22 @@ public final class LogEntry {
 
   /** Returns an entry with all commands, but only the rows of {@code sources}. */
   public LogEntry retainRows(SourceSet sources) {
+    return replaceRows(
+        selectRows(readBackfillRows(), sources), selectRows(readSourceRows(), sources));
+  }
+
+  /** Returns an entry with the same {@link PendingKeys}, which must never be applied. */
+  public LogEntry retainKeys() {
+    RowBlockWriter keys = new RowBlockWriter();
+    for (RowBlockReader rows = readSourceRows(); rows.next(); ) {
+      if (TableIds.isServed(rows.getTableId())) {
+        keys.append(rows.getTableId(), rows, bytes, 0, 0);
+      }
+    }
+    return replaceRows(new RowBlockWriter(), keys);
+  }
+
+  private LogEntry replaceRows(RowBlockWriter backfillRows, RowBlockWriter sourceRows) {
     List<TableCommand> commands =
         IntStream.range(0, getCommandCount()).mapToObj(this::getCommand).toList();
     return create(
@@ -110,11 +126,7 @@ public final class LogEntry {
         getIndex(),
         getPreviousTerm(),
         getCommitIndex(),
-        new Content(
-            getTimeMicros(),
-            commands,
-            selectRows(readBackfillRows(), sources),
-            selectRows(readSourceRows(), sources)));
+        new Content(getTimeMicros(), commands, backfillRows, sourceRows));
   }
 
   private static RowBlockWriter selectRows(RowBlockReader rows, SourceSet sources) {
