@@ -11,7 +11,7 @@ rm -rf "$staging"
 mkdir -p "$staging"
 
 distribution=$(GENLOCK_PRINT_DISTRIBUTION=1 ./genlock)
-cp -r "$distribution/bin" "$distribution/lib" LICENSE ./*.md deploy docs "$staging"
+cp -r "$distribution/bin" "$distribution/lib" "$distribution/lakehouse" LICENSE ./*.md deploy docs "$staging"
 scripts/build-previous-release.sh
 cp -r .build/previous-release "$staging"
 mkdir "$staging/tools"

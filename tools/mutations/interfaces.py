@@ -17,7 +17,7 @@ MUTATIONS = [
     ),
     Mutation(
         "running-transaction",
-        [("JobOutputs", "markers.checkFinished();", "")],
+        [("JobOutputs", "transactions.checkFinished();", "")],
         "ingest",
         "JobOutputTest",
     ),

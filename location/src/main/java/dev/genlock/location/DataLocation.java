@@ -94,7 +94,12 @@ public sealed interface DataLocation permits LocalLocation, S3Location {
     return files;
   }
 
-  InputStream openInput() throws IOException;
+  default InputStream openInput() throws IOException {
+    return openInput(0);
+  }
+
+  /** Opens the bytes from {@code offset} on, which is 0 or less than the file's size. */
+  InputStream openInput(long offset) throws IOException;
 
   default byte[] readBytes() throws IOException {
     try (InputStream input = openInput()) {

@@ -3,6 +3,7 @@ package dev.genlock.location;
 import dev.genlock.location.FileEntry.Kind;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -111,8 +112,10 @@ public record LocalLocation(Path path) implements DataLocation {
   }
 
   @Override
-  public InputStream openInput() throws IOException {
-    return Files.newInputStream(path);
+  public InputStream openInput(long offset) throws IOException {
+    return offset == 0
+        ? Files.newInputStream(path)
+        : Channels.newInputStream(Files.newByteChannel(path).position(offset));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.genlock.location;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.location.FileEntry.Kind;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -12,10 +13,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -155,8 +158,21 @@ public record S3Location(String bucket, String key) implements DataLocation {
   }
 
   @Override
-  public InputStream openInput() throws IOException {
-    return call(client -> client.getObject(createGetRequest()));
+  public InputStream openInput(long offset) throws IOException {
+    ResponseInputStream<GetObjectResponse> body =
+        call(
+            client ->
+                client.getObject(
+                    createGetRequest().toBuilder()
+                        .range(offset == 0 ? null : "bytes=" + offset + "-")
+                        .build()));
+    return new FilterInputStream(body) {
+      // A plain close would download the rest, to keep the connection.
+      @Override
+      public void close() {
+        body.abort();
+      }
+    };
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.genlock.location.DataLocation.FileProducer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,7 +150,7 @@ final class S3Upload {
   private static InputStream openRange(Path file, long offset, long lengthBytes) {
     try {
       return BoundedInputStream.builder()
-          .setInputStream(Channels.newInputStream(Files.newByteChannel(file).position(offset)))
+          .setInputStream(DataLocation.of(file).openInput(offset))
           .setMaxCount(lengthBytes)
           .get();
     } catch (IOException e) {

@@ -8,6 +8,8 @@ import dev.genlock.location.FileEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,14 +17,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The entry point of this package: the data files that some patterns name.
- *
- * @param paths each file once, in the order of the patterns, and within a pattern by path. A file
- *     that is a pattern itself has that position.
- */
-public record DataFiles(List<DataLocation> paths, List<String> warnings) {
+/** The entry point of this package: the data files and tables that some patterns name. */
+public final class DataFiles {
   private static final int MAX_LISTED_PATH_COUNT = 10;
 
   /** The names that jobs and exports give to the output of one task. */
@@ -39,10 +37,42 @@ public record DataFiles(List<DataLocation> paths, List<String> warnings) {
               "run-.*-part-.*", // Glue
               "\\d{8}_\\d{6}_\\d{5}_[a-z0-9]{5}[-_].*")); // Trino and Athena
 
+  private final List<DataLocation> paths;
+  private final Map<DataLocation, Table> tablesByPath;
+  private final List<String> warnings;
+
+  private DataFiles(
+      List<DataLocation> paths, Map<DataLocation, Table> tablesByPath, List<String> warnings) {
+    this.paths = paths;
+    this.tablesByPath = tablesByPath;
+    this.warnings = warnings;
+  }
+
   /**
-   * Finds the files. A pattern is a file, a glob, or a directory, which stands for the files below
-   * it. Globs and directories skip names that start with a dot or an underscore, with a warning. A
-   * file that its job has not committed is skipped likewise, however it is named.
+   * Returns each file or table snapshot once, in the order of the patterns, and within a pattern by
+   * path. A file that is a pattern itself has that position.
+   */
+  public List<DataLocation> paths() {
+    return paths;
+  }
+
+  public List<String> warnings() {
+    return warnings;
+  }
+
+  /** Returns the local copies of the files if all are Parquet, and otherwise null. */
+  public @Nullable List<DataFile> fetchParquetFiles(DuckDatabase database) {
+    if (!tablesByPath.isEmpty()) {
+      return null;
+    }
+    List<DataFile> files = database.fetchFiles(paths);
+    return files.stream().allMatch(DataFiles::isParquet) ? files : null;
+  }
+
+  /**
+   * Finds the files. A pattern is a table, a file, a glob, or a directory, which stands for the
+   * files below it. Globs and directories skip names that start with a dot or an underscore, with a
+   * warning. A file that its job has not committed is skipped likewise, however it is named.
    *
    * @throws GenlockException if a pattern matches no file, or anything that cannot be read as rows
    */
@@ -50,12 +80,19 @@ public record DataFiles(List<DataLocation> paths, List<String> warnings) {
     Map<DataLocation, DataLocation> filesByRealPath = new LinkedHashMap<>();
     Set<DataLocation> skippedPaths = new LinkedHashSet<>();
     Set<DataLocation> uncommittedFiles = new LinkedHashSet<>();
+    Map<DataLocation, Table> tablesByPath = new HashMap<>();
     Markers markers = new Markers();
     TableFormats tableFormats = new TableFormats(markers);
     JobOutputs jobOutputs = new JobOutputs(markers);
     for (String pattern : patterns) {
       DataLocation location = DataLocation.parse(pattern);
       try {
+        Table table = tableFormats.findTable(pattern);
+        if (table != null) {
+          tablesByPath.put(table.getLocation(), table);
+          filesByRealPath.putIfAbsent(table.getLocation().toAbsolute(), table.getLocation());
+          continue;
+        }
         for (DataLocation file : FileFinder.findFiles(location, skippedPaths, jobOutputs)) {
           tableFormats.checkFile(file);
           if (!jobOutputs.isCommitted(file)) {
@@ -78,7 +115,8 @@ public record DataFiles(List<DataLocation> paths, List<String> warnings) {
     if (filesByRealPath.isEmpty() && !uncommittedFiles.isEmpty()) {
       throw invalidArgument("no file is left to read: " + warnings.getLast());
     }
-    return new DataFiles(List.copyOf(filesByRealPath.values()), List.copyOf(warnings));
+    return new DataFiles(
+        List.copyOf(filesByRealPath.values()), tablesByPath, List.copyOf(warnings));
   }
 
   private static void addWarning(
@@ -96,7 +134,14 @@ public record DataFiles(List<DataLocation> paths, List<String> warnings) {
     FieldMatcher sharedMatcher = new FieldMatcher(fields);
     FieldConverter converter = new FieldConverter(options);
     List<FilePart> parts = new ArrayList<>();
-    for (DataFile file : database.fetchFiles(paths)) {
+    Iterator<DataFile> files = database.fetchFiles(listPlainFiles()).iterator();
+    for (DataLocation path : paths) {
+      Table table = tablesByPath.get(path);
+      if (table != null) {
+        parts.addAll(table.listParts(sharedMatcher, converter));
+        continue;
+      }
+      DataFile file = files.next();
       FieldMatcher matcher = sharedMatcher.forFile(file);
       TextFile text = new TextFile(file);
       String name = getUncompressedName(file);
@@ -133,7 +178,7 @@ public record DataFiles(List<DataLocation> paths, List<String> warnings) {
   /** Returns a value that differs once any of the files has been rewritten or replaced. */
   public List<String> readVersions() {
     List<String> versions = new ArrayList<>();
-    for (DataLocation file : paths) {
+    for (DataLocation file : listPlainFiles()) {
       try {
         FileEntry entry = file.findEntry();
         versions.add(entry == null ? "deleted" : entry.version());
@@ -144,8 +189,11 @@ public record DataFiles(List<DataLocation> paths, List<String> warnings) {
     return versions;
   }
 
-  /** Returns whether {@link #openRows} reads {@code file} as Parquet. */
-  public static boolean isParquet(DataFile file) {
+  private List<DataLocation> listPlainFiles() {
+    return paths.stream().filter(path -> !tablesByPath.containsKey(path)).toList();
+  }
+
+  private static boolean isParquet(DataFile file) {
     String name = getUncompressedName(file);
     return name.endsWith(".parquet")
         || (!isCsvName(name) && new TextFile(file).readStart().startsWith("PAR1"));

@@ -3,7 +3,6 @@ package dev.genlock.training.join;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.DataFile;
-import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.FileRows;
@@ -28,9 +27,9 @@ final class LabelColumns {
   static Selection createSelection(
       DuckDatabase database, EntityRows entities, TrainingSetRequest request, List<String> warnings)
       throws SQLException {
-    List<DataFile> files = database.fetchFiles(entities.getFiles().paths());
+    List<DataFile> files = entities.getFiles().fetchParquetFiles(database);
     Selection selection =
-        files.stream().allMatch(DataFiles::isParquet)
+        files != null
             ? new ParquetLabels(database).writeTable(TABLE, files, entities.getOtherColumns())
             : selectText(database, entities, request, warnings);
     if (entities.haveFilesChanged()) {

@@ -1,0 +1,153 @@
+package dev.genlock.lakehouse;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.file.TableReader;
+import dev.genlock.ingest.file.TableReader.TableFormat;
+import dev.genlock.ingest.file.TableReader.TableSnapshot;
+import dev.genlock.location.DataLocation;
+import io.delta.kernel.Scan;
+import io.delta.kernel.Snapshot;
+import io.delta.kernel.Table;
+import io.delta.kernel.data.ArrayValue;
+import io.delta.kernel.data.ColumnVector;
+import io.delta.kernel.data.ColumnarBatch;
+import io.delta.kernel.data.FilteredColumnarBatch;
+import io.delta.kernel.data.Row;
+import io.delta.kernel.defaults.engine.DefaultEngine;
+import io.delta.kernel.engine.Engine;
+import io.delta.kernel.engine.FileReadResult;
+import io.delta.kernel.internal.InternalScanFileUtils;
+import io.delta.kernel.internal.data.ScanStateRow;
+import io.delta.kernel.internal.util.Utils;
+import io.delta.kernel.types.ArrayType;
+import io.delta.kernel.types.BinaryType;
+import io.delta.kernel.types.BooleanType;
+import io.delta.kernel.types.ByteType;
+import io.delta.kernel.types.DateType;
+import io.delta.kernel.types.DecimalType;
+import io.delta.kernel.types.DoubleType;
+import io.delta.kernel.types.FloatType;
+import io.delta.kernel.types.IntegerType;
+import io.delta.kernel.types.LongType;
+import io.delta.kernel.types.ShortType;
+import io.delta.kernel.types.StringType;
+import io.delta.kernel.types.StructType;
+import io.delta.kernel.types.TimestampNTZType;
+import io.delta.kernel.types.TimestampType;
+import io.delta.kernel.utils.CloseableIterator;
+import io.delta.kernel.utils.FileStatus;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a Delta Lake table with Delta Kernel, which applies the log, deletion vectors, partition
+ * values and column mapping, and refuses a table with a reader feature that it lacks.
+ */
+public final class DeltaReader implements TableReader {
+  private final Engine engine = DefaultEngine.create(new DeltaFileIo());
+
+  @Override
+  public TableFormat getFormat() {
+    return TableFormat.DELTA_LAKE;
+  }
+
+  @Override
+  public TableSnapshot openSnapshot(DataLocation location, @Nullable Long version) {
+    Table table = Table.forPath(engine, DeltaFileIo.formatPath(location));
+    Snapshot snapshot =
+        version == null
+            ? table.getLatestSnapshot(engine)
+            : table.getSnapshotAsOfVersion(engine, version);
+    return new TableSnapshot(
+        snapshot.getVersion(),
+        snapshot.getSchema().fieldNames(),
+        columnNames -> listFiles(snapshot, columnNames));
+  }
+
+  private List<TableFile> listFiles(Snapshot snapshot, List<String> columnNames)
+      throws IOException {
+    StructType schema =
+        new StructType(columnNames.stream().map(snapshot.getSchema()::get).toList());
+    Scan scan = snapshot.getScanBuilder().withReadSchema(schema).build();
+    Row state = scan.getScanState(engine);
+    List<TableFile> files = new ArrayList<>();
+    try (CloseableIterator<FilteredColumnarBatch> batches = scan.getScanFiles(engine)) {
+      while (batches.hasNext()) {
+        for (Row file : batches.next().getRows().toInMemoryList()) {
+          files.add(
+              new TableFile(
+                  InternalScanFileUtils.getAddFileStatus(file).getPath(),
+                  visitor -> readFile(state, file, visitor)));
+        }
+      }
+    }
+    return files;
+  }
+
+  private void readFile(Row state, Row file, Consumer<IntFunction<@Nullable Object>> visitor)
+      throws IOException {
+    FileStatus status = InternalScanFileUtils.getAddFileStatus(file);
+    try (CloseableIterator<ColumnarBatch> stored =
+            engine
+                .getParquetHandler()
+                .readParquetFiles(
+                    Utils.singletonCloseableIterator(status),
+                    ScanStateRow.getPhysicalDataReadSchema(state),
+                    Optional.empty())
+                .map(FileReadResult::getData);
+        CloseableIterator<FilteredColumnarBatch> batches =
+            Scan.transformPhysicalData(engine, state, file, stored)) {
+      while (batches.hasNext()) {
+        FilteredColumnarBatch batch = batches.next();
+        ColumnVector selection = batch.getSelectionVector().orElse(null);
+        for (int index = 0; index < batch.getData().getSize(); index++) {
+          int row = index;
+          if (selection == null || (!selection.isNullAt(row) && selection.getBoolean(row))) {
+            visitor.accept(column -> readValue(batch.getData().getColumnVector(column), row));
+          }
+        }
+      }
+    }
+  }
+
+  private static @Nullable Object readValue(ColumnVector vector, int row) {
+    if (vector.isNullAt(row)) {
+      return null;
+    }
+    return switch (vector.getDataType()) {
+      case BooleanType _ -> vector.getBoolean(row);
+      case ByteType _ -> (int) vector.getByte(row);
+      case ShortType _ -> (int) vector.getShort(row);
+      case IntegerType _ -> vector.getInt(row);
+      case LongType _ -> vector.getLong(row);
+      case FloatType _ -> vector.getFloat(row);
+      case DoubleType _ -> vector.getDouble(row);
+      case DecimalType _ -> vector.getDecimal(row);
+      case StringType _ -> vector.getString(row);
+      case BinaryType _ -> vector.getBinary(row);
+      case DateType _ ->
+          LocalDate.ofEpochDay(vector.getInt(row)).atStartOfDay().toInstant(ZoneOffset.UTC);
+      case TimestampType _, TimestampNTZType _ -> Timestamps.toInstant(vector.getLong(row));
+      case ArrayType _ -> readList(vector.getArray(row));
+      default -> throw invalidArgument("the type " + vector.getDataType() + " is not supported");
+    };
+  }
+
+  private static List<@Nullable Object> readList(ArrayValue array) {
+    ColumnVector elements = array.getElements();
+    List<@Nullable Object> values = new ArrayList<>(array.getSize());
+    for (int index = 0; index < array.getSize(); index++) {
+      values.add(readValue(elements, index));
+    }
+    return values;
+  }
+}

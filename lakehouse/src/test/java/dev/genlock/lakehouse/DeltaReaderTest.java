@@ -1,0 +1,187 @@
+package dev.genlock.lakehouse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.json.JsonCodec;
+import dev.genlock.location.DataLocation;
+import dev.genlock.testing.S3Server;
+import io.delta.kernel.internal.deletionvectors.Base85Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The logs are written here, after the Delta protocol's specification. */
+class DeltaReaderTest extends TableFixture {
+  private static final int DELETION_VECTOR_MAGIC = 1681511377;
+  private static final Map<String, Object> SCHEMA =
+      Map.of(
+          "type",
+          "struct",
+          "fields",
+          List.of(
+              createField("id", "long"),
+              createField("time", "timestamp"),
+              createField("day", "date"),
+              createField(
+                  "scores", Map.of("type", "array", "elementType", "float", "containsNull", true)),
+              createField(
+                  "tags",
+                  Map.of(
+                      "type",
+                      "map",
+                      "keyType",
+                      "string",
+                      "valueType",
+                      "string",
+                      "valueContainsNull",
+                      true))));
+
+  private DataLocation table;
+  private int commitCount;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachVersionHasOnlyItsLiveRows(boolean isS3) throws IOException {
+    createTable(isS3, "deletionVectors");
+    Map<String, Object> first = writeFile("a.parquet", "2027-01-01", 0, 3);
+    Map<String, Object> second = writeFile("b.parquet", "2027-01-02", 3, 4);
+    writeFile("uncommitted.parquet", "2027-01-02", 9, 10);
+    commitActions(Map.of("add", first), Map.of("add", second));
+    commitActions(Map.of("remove", second));
+    Map<String, Object> withDeletion = new HashMap<>(first);
+    withDeletion.put("deletionVector", createDeletionVector(1));
+    commitActions(Map.of("remove", first), Map.of("add", withDeletion));
+
+    assertThat(readRows(table + "@v0", "id:int64")).isEmpty();
+    assertThat(readRows(table + "@v1", "id:int64")).containsExactly("[0]", "[1]", "[2]", "[3]");
+    assertThat(readRows(table + "@v2", "id:int64")).containsExactly("[0]", "[1]", "[2]");
+    assertThat(
+            readRows(
+                table.toString(),
+                "scores:list<float32>",
+                "day:timestamp",
+                "ID:string",
+                "time:timestamp"))
+        .containsExactly(
+            "[[0.0, 0.5], 2027-01-01T00:00:00Z, 0, 1969-12-31T23:59:59.000001Z]",
+            "[[2.0, 0.5], 2027-01-01T00:00:00Z, 2, 1969-12-31T23:59:59.000001Z]");
+  }
+
+  @Test
+  void errorsNameTheTableAndTheCause() throws IOException {
+    createTable(false, "deletionVectors");
+    commitActions(Map.of("add", writeFile("a.parquet", "2027-01-01", 0, 3)));
+
+    assertThatThrownBy(() -> readRows(table + "@v7", "id:int64"))
+        .hasMessageContainingAll(table.toString(), "7");
+    assertThatThrownBy(() -> readRows(table.toString(), "other:int64"))
+        .hasMessageContaining(table + "@v1 has no column other");
+    assertThatThrownBy(() -> readRows(table.toString(), "id:bool"))
+        .hasMessageContainingAll("a.parquet, row 3", "column id");
+    assertThatThrownBy(() -> readRows(table + "/*.parquet", "id:int64"))
+        .hasMessageContaining("name the table itself");
+    table.resolve("a.parquet").deleteFile();
+    assertThatThrownBy(() -> readRows(table.toString(), "id:int64"))
+        .hasMessageContainingAll("a.parquet", "does not exist");
+  }
+
+  @Test
+  void unknownReaderFeatureIsRefused() throws IOException {
+    createTable(false, "futureFeature");
+    assertThatThrownBy(() -> readRows(table.toString(), "id:int64"))
+        .hasMessageContaining("futureFeature");
+  }
+
+  private void createTable(boolean isS3, String feature) throws IOException {
+    table =
+        DataLocation.parse(
+            (isS3 ? S3Server.getInstance().createBucket() : directory) + "/my table");
+    commitActions(
+        Map.of(
+            "protocol",
+            Map.of(
+                "minReaderVersion",
+                3,
+                "minWriterVersion",
+                7,
+                "readerFeatures",
+                List.of(feature),
+                "writerFeatures",
+                List.of(feature))),
+        Map.of(
+            "metaData",
+            Map.of(
+                "id",
+                "table",
+                "format",
+                Map.of("provider", "parquet", "options", Map.of()),
+                "schemaString",
+                JsonCodec.writeData(SCHEMA),
+                "partitionColumns",
+                List.of("day"),
+                "configuration",
+                Map.of())));
+  }
+
+  private static Map<String, Object> createField(String name, Object type) {
+    return Map.of("name", name, "type", type, "nullable", true, "metadata", Map.of());
+  }
+
+  private Map<String, Object> writeFile(String name, String day, int firstId, int endId)
+      throws IOException {
+    long sizeBytes =
+        writeParquet(
+            table.resolve(name),
+            "SELECT range AS id, TIMESTAMPTZ '1969-12-31 23:59:59.000001Z' AS time, [range, 0.5]::FLOAT[] AS scores FROM range(%d, %d)"
+                .formatted(firstId, endId));
+    return Map.of(
+        "path",
+        name,
+        "partitionValues",
+        Map.of("day", day),
+        "size",
+        sizeBytes,
+        "modificationTime",
+        0,
+        "dataChange",
+        true);
+  }
+
+  private static Map<String, Object> createDeletionVector(int rowIndex) {
+    RoaringBitmap rows = RoaringBitmap.bitmapOf(rowIndex);
+    int sizeBytes = 16 + rows.serializedSizeInBytes();
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Math.ceilDiv(sizeBytes, 4) * 4).order(ByteOrder.LITTLE_ENDIAN);
+    rows.serialize(bytes.putInt(DELETION_VECTOR_MAGIC).putLong(1).putInt(0));
+    return Map.of(
+        "storageType",
+        "i",
+        "pathOrInlineDv",
+        Base85Codec.encodeBytes(bytes.array()),
+        "sizeInBytes",
+        sizeBytes,
+        "cardinality",
+        1);
+  }
+
+  private void commitActions(Object... actions) throws IOException {
+    table
+        .resolve("_delta_log/%020d.json".formatted(commitCount++))
+        .writeBytes(
+            Stream.of(actions)
+                .map(JsonCodec::writeData)
+                .collect(Collectors.joining("\n"))
+                .getBytes(UTF_8));
+  }
+}
