@@ -71,7 +71,10 @@ public final class ReadFrames {
 
   private ReadFrames() {}
 
-  public static void markWithheld(byte[] reply) {
+  /** Also advances the cluster time, which the client would otherwise find too old to use. */
+  public static void markWithheld(byte[] reply, long withheldNanos) {
+    long clusterMicros = LittleEndian.getLong(reply, REPLY_CLUSTER_TIME_OFFSET);
+    LittleEndian.putLong(reply, REPLY_CLUSTER_TIME_OFFSET, clusterMicros + withheldNanos / 1000);
     int serviceMicros = LittleEndian.getInt(reply, REPLY_SERVICE_TIME_OFFSET);
     LittleEndian.putInt(reply, REPLY_SERVICE_TIME_OFFSET, serviceMicros | WITHHELD_BIT);
   }

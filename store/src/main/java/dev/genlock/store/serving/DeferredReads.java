@@ -212,7 +212,7 @@ final class DeferredReads {
           () -> {
             waitingBytes.addAndGet(-length);
             ReadExecutor.putServiceTime(reply, 0, owner.getLoop().getNanoTime() - receivedNanos);
-            ReadFrames.markWithheld(reply);
+            ReadFrames.markWithheld(reply, withheldNanos);
             destination.send(reply, 0, length);
           });
     }
