@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * What an aggregate view costs one replica, from the figures in {@code
- * journal/aggregate-library.md}.
+ * journal/aggregate-library.md} and {@code docs/event-storage.md}.
  *
  * @param eventBytes one uncompressed event without its strings and lists, which all views of the
  *     grouping share
@@ -22,7 +22,7 @@ public record AggregateCost(long eventBytes, long summaryBytes, double microsPer
   /** A tile with counts by value, for about ten values. */
   private static final long COUNTED_TILE_BYTES = 1024;
 
-  private record AccumulatorCost(long summaryBytes, double microsPerEvent) {}
+  private record AccumulatorCost(long summaryBytes, long nanosPerEvent) {}
 
   /** It compiles no expression, so it is quick. */
   public static AggregateCost estimate(ViewDefinition view) {
@@ -34,10 +34,12 @@ public record AggregateCost(long eventBytes, long summaryBytes, double microsPer
       long tileCount = window.stepMicros == 0 ? 1 : window.lengthMicros / window.stepMicros + 1;
       AccumulatorCost cost =
           switch (feature.requireAggregation().function()) {
-            case TOP_K -> new AccumulatorCost(tileCount * COUNTED_TILE_BYTES, 1.5);
+            case TOP_K -> new AccumulatorCost(tileCount * COUNTED_TILE_BYTES, 1500);
             case DISTINCT_COUNT, APPROX_DISTINCT, APPROX_PERCENTILE ->
-                new AccumulatorCost(tileCount * COUNTED_TILE_BYTES, 0.5);
-            default -> new AccumulatorCost(tileCount * TILE_BYTES, 0.25);
+                new AccumulatorCost(tileCount * COUNTED_TILE_BYTES, 500);
+            case FIRST, LAST, LAST_N, LAST_DISTINCT ->
+                new AccumulatorCost(tileCount * TILE_BYTES, 250);
+            default -> new AccumulatorCost(tileCount * TILE_BYTES, 50);
           };
       costsByAccumulator.merge(
           List.of(fields, feature.toCanonicalExpression(), window.stepMicros),
@@ -47,6 +49,6 @@ public record AggregateCost(long eventBytes, long summaryBytes, double microsPer
     return new AggregateCost(
         RowLayout.of(view.source()).getFixedSize(),
         costsByAccumulator.values().stream().mapToLong(AccumulatorCost::summaryBytes).sum(),
-        costsByAccumulator.values().stream().mapToDouble(AccumulatorCost::microsPerEvent).sum());
+        costsByAccumulator.values().stream().mapToLong(AccumulatorCost::nanosPerEvent).sum() / 1e3);
   }
 }

@@ -142,6 +142,7 @@ public final class EventTableBenchmark implements AutoCloseable {
         memory.getUsedBytes(), (double) memory.getUsedBytes() / (double) totalCount, loadedBytes);
     summarizeKeys();
     measureNanos("read", this::readBatch);
+    measureReadsAfterWrites(totalCount);
     measureNanos("write", () -> writeBatch(totalCount));
   }
 
@@ -196,23 +197,50 @@ public final class EventTableBenchmark implements AutoCloseable {
   }
 
   private void readBatch() {
-    for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
-      long key = random.nextInt(keyCount);
-      LittleEndian.putLong(keys, index * Long.BYTES, key);
-      lookups.setLookup(index, directory, 1, 1, KeyHash.computeInt64(key));
+    drawKeys();
+    readKeys(LOOKUPS_PER_BATCH);
+  }
+
+  private void drawKeys() {
+    for (int offset = 0; offset < keys.length; offset += Long.BYTES) {
+      LittleEndian.putLong(keys, offset, random.nextInt(keyCount));
     }
-    lookups.findRecords(0, LOOKUPS_PER_BATCH);
-    for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
+  }
+
+  private void readKeys(int count) {
+    for (int index = 0; index < count; index++) {
+      lookups.setLookup(index, directory, 1, 1, KeyHash.compute(keys, index * Long.BYTES, Long.BYTES));
+    }
+    lookups.findRecords(0, count);
+    for (int index = 0; index < count; index++) {
       int length = lookups.findRow(index, keys, index * Long.BYTES, Long.BYTES);
       prefetcher.addLookup(lookups, index, length, largeKeys);
     }
     prefetcher.flushReads();
-    for (int index = 0; index < LOOKUPS_PER_BATCH; index++) {
+    for (int index = 0; index < count; index++) {
       int length = lookups.findRow(index, keys, index * Long.BYTES, Long.BYTES);
       ViewReader reader =
           reads.readRow(selection, lookups, index, length, largeKeys, WATERMARK, NOW_MICROS);
       Objects.requireNonNull(reader, "a key was refused");
     }
+  }
+
+  /** Such a read finds no cached row, but the key's record is in the CPU cache. */
+  private void measureReadsAfterWrites(long loadedCount) {
+    int count = Math.min(keyCount, LOOKUPS_PER_BATCH);
+    long[] nanos = new long[CALLS_PER_ROUND / count];
+    for (int round = 0; round < nanos.length; round++) {
+      drawKeys();
+      for (int index = 0; index < count; index++) {
+        putEvent(LittleEndian.getLong(keys, index * Long.BYTES), NOW_MICROS + eventCount - loadedCount);
+      }
+      applyEntry();
+      long startNanos = System.nanoTime();
+      readKeys(count);
+      nanos[round] = (System.nanoTime() - startNanos) / count;
+    }
+    Arrays.sort(nanos);
+    System.out.printf("  first read after a write: median %d ns per key%n", nanos[nanos.length / 2]);
   }
 
   private static void measureNanos(String name, Runnable runBatch) {

@@ -91,7 +91,7 @@ class EventSourceTest extends DataVersionFixture {
                 .views()
                 .getFirst()
                 .aggregateCost())
-        .isEqualTo(new DefinitionsReply.AggregateCost(38, 61 * 76, 0.25));
+        .isEqualTo(new DefinitionsReply.AggregateCost(38, 61 * 76, 0.05));
   }
 
   @Test
