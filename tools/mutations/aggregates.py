@@ -148,7 +148,7 @@ MUTATIONS = [
     ),
     Mutation(
         "event-write-during-build",
-        [("TableSummaries", "event.compareTo(summary.start) >= 0", "true")],
+        [("KeySummary", "event.compareTo(start) >= 0", "true")],
         "store",
         "AggregateReadsTest",
     ),

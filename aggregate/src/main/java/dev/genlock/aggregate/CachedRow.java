@@ -59,6 +59,6 @@ public final class CachedRow {
 
   /** Loads the newest row into the CPU cache; see {@link Summary#prefetch}. */
   public long prefetch() {
-    return row[0] + row[row.length - 1];
+    return (long) row[0] + row[row.length - 1];
   }
 }

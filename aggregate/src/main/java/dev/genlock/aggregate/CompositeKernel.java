@@ -74,6 +74,17 @@ final class CompositeKernel extends WordKernel {
     }
   }
 
+  /** Makes {@code output} the state of a kernel that has this one's {@code lanes}, in order. */
+  void copyLanes(long[] words, int[] lanes, long[] output) {
+    int size = 0;
+    output[size++] = words[0];
+    for (int lane : lanes) {
+      for (int index = 0; index <= kernels[lane].wordCount; index++) {
+        output[size++] = words[offsets[lane] + index];
+      }
+    }
+  }
+
   /** Leaves the state in {@link AggregateResult#stateWords}, for {@link #finishLane}. */
   @Override
   void finish(long[] words, long readMicros, AggregateResult result) {}

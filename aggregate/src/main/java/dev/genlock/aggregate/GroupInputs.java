@@ -37,14 +37,22 @@ final class GroupInputs {
 
   /** Fills {@link #events}, or returns false if {@code row} lacks a derived column. */
   boolean trySelect(EventRows.Row row) {
+    if (!trySelectLanes(row)) {
+      return false;
+    }
+    for (Event event : events) {
+      event.setIdentity(row);
+    }
+    return true;
+  }
+
+  /** Like {@link #trySelect}, without the identity in {@link #events}. */
+  boolean trySelectLanes(EventRows.Row row) {
     if (!inputs.trySelect(row)) {
       return false;
     }
     for (int index = 0; index < inputEvents.length; index++) {
       inputs.fillInput(inputFeatures[index], inputEvents[index]).timeMicros = row.getTimeMicros();
-    }
-    for (Event event : events) {
-      event.setIdentity(row);
     }
     return true;
   }

@@ -116,16 +116,21 @@ public abstract class Summary {
   /** Adds the events of {@code rollup}, none of which may be in the summary. */
   public final void addRollup(TileState rollup) {
     accumulator.checkSame(rollup.state.accumulator);
-    if (rollup.state.eventCount == 0 || rollup.getTileIndex() < minTileIndex) {
+    addState(rollup.getTileIndex(), rollup.state);
+  }
+
+  /** Like {@link #addRollup}, for the {@code state} of some events of one tile. */
+  final void addState(long tileIndex, State state) {
+    if (state.eventCount == 0 || tileIndex < minTileIndex) {
       return;
     }
     beginWrite();
-    int row = getOrCreateRow(rollup.getTileIndex());
-    words[row * rowWordCount + EVENT_COUNT] += rollup.state.eventCount;
-    if (rollup.state.hasError) {
+    int row = getOrCreateRow(tileIndex);
+    words[row * rowWordCount + EVENT_COUNT] += state.eventCount;
+    if (state.hasError) {
       addErrorCount(row, 1);
     } else {
-      mergeInputs(row, rollup.state);
+      mergeInputs(row, state);
     }
     restartRepair();
     endWrite();

@@ -12,14 +12,19 @@ public final class SummaryWriter {
   private final GroupInputs oldInputs;
   private final GroupInputs newInputs;
   private final int accumulatorCount;
-  private final boolean canOmitEvents;
+
+  /** Null unless all groups have kernels. */
+  private final @Nullable InsertionBuffer buffer;
 
   public SummaryWriter(ViewAggregator view) {
     this.view = view;
     groups = view.groups;
     oldInputs = new GroupInputs(view);
     newInputs = new GroupInputs(view);
-    canOmitEvents = Arrays.stream(groups).allMatch(group -> group.kernel != null);
+    buffer =
+        Arrays.stream(groups).allMatch(group -> group.kernel != null)
+            ? new InsertionBuffer(view, newInputs)
+            : null;
     accumulatorCount = Arrays.stream(groups).mapToInt(group -> group.laneFeatures.length).sum();
   }
 
@@ -30,7 +35,7 @@ public final class SummaryWriter {
 
   /** Returns whether {@link ViewReader#readSummary} can add events that a summary lacks. */
   public boolean canOmitEvents() {
-    return canOmitEvents;
+    return buffer != null;
   }
 
   public int getAccumulatorCount() {
@@ -53,6 +58,28 @@ public final class SummaryWriter {
         summary.summaries[index].discardBefore(
             groups[index].longestWindow.getStartMicros(minReadMicros));
       }
+    }
+  }
+
+  /**
+   * Like {@link #tryReplace} without an old version. A {@link #flushInsertions} for {@code summary}
+   * must follow before any other call, unless this one has failed.
+   */
+  public boolean tryInsert(ViewSummary summary, EventRows.Row row) {
+    // Adding a state would restart the repair.
+    if (buffer == null || summary.needsRepair()) {
+      return tryReplace(summary, null, row);
+    } else if (!newInputs.trySelectLanes(row)) {
+      buffer.flush(summary);
+      return false;
+    }
+    buffer.addEvent(summary, row.getTimeMicros());
+    return true;
+  }
+
+  public void flushInsertions(ViewSummary summary) {
+    if (buffer != null) {
+      buffer.flush(summary);
     }
   }
 

@@ -114,6 +114,16 @@ public final class ViewAggregator {
         | Integer.toUnsignedLong(inputs.getFilterIndex(featureIndex));
   }
 
+  /** Returns a value that is equal for the features whose states of equal events are equal. */
+  List<Object> getStateIdentity(int featureIndex) {
+    Accumulator accumulator = aggregates.get(featureIndex).accumulator();
+    return List.of(
+        accumulator.function,
+        getParameters(inputs.getView().features().get(featureIndex).requireAggregation()),
+        getInputKey(featureIndex),
+        accumulator.function.limitsTileValues() ? accumulator.stepMicros : 0);
+  }
+
   private Aggregate createAggregate(FeatureDefinition feature, int index) {
     Aggregation aggregation = feature.requireAggregation();
     int expressionIndex = inputs.getExpressionIndex(index);
@@ -136,7 +146,7 @@ public final class ViewAggregator {
     return new Aggregate(accumulator, window);
   }
 
-  static Accumulator.Parameters getParameters(Aggregation aggregation) {
+  private static Accumulator.Parameters getParameters(Aggregation aggregation) {
     return new Accumulator.Parameters(
         aggregation.decimals(),
         aggregation.limit(),

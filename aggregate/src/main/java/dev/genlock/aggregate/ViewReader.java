@@ -1,7 +1,6 @@
 package dev.genlock.aggregate;
 
 import dev.genlock.core.definition.AggregateFunction;
-import dev.genlock.core.definition.Aggregation;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
@@ -126,14 +125,9 @@ public final class ViewReader {
     for (int column = 0; column < features.length; column++) {
       int feature = features[column];
       Accumulator accumulator = aggregates[column].accumulator();
-      Aggregation aggregation = view.inputs.getView().features().get(feature).requireAggregation();
       statesByColumn[column] =
           statesByIdentity.computeIfAbsent(
-              List.of(
-                  accumulator.function,
-                  ViewAggregator.getParameters(aggregation),
-                  view.getInputKey(feature),
-                  accumulator.function.limitsTileValues() ? accumulator.stepMicros : 0),
+              view.getStateIdentity(feature),
               _ -> {
                 created.add(new SharedState(accumulator.createState(), feature));
                 return created.getLast();

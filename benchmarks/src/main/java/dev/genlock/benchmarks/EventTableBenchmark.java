@@ -142,7 +142,9 @@ public final class EventTableBenchmark implements AutoCloseable {
         memory.getUsedBytes(), (double) memory.getUsedBytes() / (double) totalCount, loadedBytes);
     summarizeKeys();
     measureNanos("read", this::readBatch);
-    measureReadsAfterWrites(totalCount);
+    if (!largeKeys.isEmpty()) {
+      measureReadsAfterWrites(totalCount);
+    }
     measureNanos("write", () -> writeBatch(totalCount));
   }
 
@@ -209,7 +211,8 @@ public final class EventTableBenchmark implements AutoCloseable {
 
   private void readKeys(int count) {
     for (int index = 0; index < count; index++) {
-      lookups.setLookup(index, directory, 1, 1, KeyHash.compute(keys, index * Long.BYTES, Long.BYTES));
+      lookups.setLookup(
+          index, directory, 1, 1, KeyHash.compute(keys, index * Long.BYTES, Long.BYTES));
     }
     lookups.findRecords(0, count);
     for (int index = 0; index < count; index++) {
@@ -228,11 +231,12 @@ public final class EventTableBenchmark implements AutoCloseable {
   /** Such a read finds no cached row, but the key's record is in the CPU cache. */
   private void measureReadsAfterWrites(long loadedCount) {
     int count = Math.min(keyCount, LOOKUPS_PER_BATCH);
-    long[] nanos = new long[CALLS_PER_ROUND / count];
+    long[] nanos = new long[ROUND_COUNT * CALLS_PER_ROUND / count];
     for (int round = 0; round < nanos.length; round++) {
       drawKeys();
       for (int index = 0; index < count; index++) {
-        putEvent(LittleEndian.getLong(keys, index * Long.BYTES), NOW_MICROS + eventCount - loadedCount);
+        putEvent(
+            LittleEndian.getLong(keys, index * Long.BYTES), NOW_MICROS + eventCount - loadedCount);
       }
       applyEntry();
       long startNanos = System.nanoTime();
@@ -240,7 +244,8 @@ public final class EventTableBenchmark implements AutoCloseable {
       nanos[round] = (System.nanoTime() - startNanos) / count;
     }
     Arrays.sort(nanos);
-    System.out.printf("  first read after a write: median %d ns per key%n", nanos[nanos.length / 2]);
+    System.out.printf(
+        "  first read after a write: median %d ns per key%n", nanos[nanos.length / 2]);
   }
 
   private static void measureNanos(String name, Runnable runBatch) {

@@ -38,4 +38,9 @@ final class KeySummary {
     this.writer = writer;
     summary = writer.createSummary();
   }
+
+  /** Returns whether the summary follows the changes of {@code event} already. */
+  boolean coversEvent(StoredEvent event) {
+    return isBuilt || event.compareTo(start) >= 0;
+  }
 }

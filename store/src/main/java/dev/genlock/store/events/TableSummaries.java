@@ -127,7 +127,7 @@ final class TableSummaries {
     discardTiles(key);
     return (change, oldEvent, newEvent) -> {
       if (oldEvent != null) {
-        replaceEvent(key, oldEvent, oldEvent, newEvent);
+        replaceEvent(key, oldEvent, newEvent);
       } else if (newEvent != null && key.summaries.length > 0) {
         insertions.add(change);
       }
@@ -138,7 +138,7 @@ final class TableSummaries {
   void insertEvents(LargeKey key, List<StoredEvent> events) {
     discardTiles(key);
     for (StoredEvent event : events.reversed()) {
-      replaceEvent(key, event, null, event);
+      insertEvent(key, event);
     }
     finishChanges(key);
   }
@@ -149,14 +149,19 @@ final class TableSummaries {
     }
   }
 
-  /** {@code event} is one of the two versions. */
-  private void replaceEvent(
-      LargeKey key,
-      StoredEvent event,
-      @Nullable StoredEvent oldEvent,
-      @Nullable StoredEvent newEvent) {
+  private void insertEvent(LargeKey key, StoredEvent event) {
     for (KeySummary summary : key.summaries) {
-      if ((summary.isBuilt || event.compareTo(summary.start) >= 0)
+      if (summary.coversEvent(event)
+          && !event.isRetraction()
+          && !summary.writer.tryInsert(summary.summary, event)) {
+        removeSummary(summary);
+      }
+    }
+  }
+
+  private void replaceEvent(LargeKey key, StoredEvent oldEvent, @Nullable StoredEvent newEvent) {
+    for (KeySummary summary : key.summaries) {
+      if (summary.coversEvent(oldEvent)
           && !summary.writer.tryReplace(
               summary.summary, skipRetraction(oldEvent), skipRetraction(newEvent))) {
         removeSummary(summary);
@@ -172,10 +177,10 @@ final class TableSummaries {
   void finishChanges(LargeKey key) {
     // In ascending order, each event usually falls into the newest tile, which is the cheapest.
     while (!insertions.isEmpty()) {
-      insertions.removeLast().copyEvent(insertedEvent);
-      replaceEvent(key, insertedEvent, null, insertedEvent);
+      insertEvent(key, insertions.removeLast().copyEvent(insertedEvent));
     }
     for (KeySummary summary : key.summaries) {
+      summary.writer.flushInsertions(summary.summary);
       if (summary.summary.needsRepair() && !unfinished.contains(summary) && !tryRepair(summary)) {
         unfinished.add(summary);
       }
@@ -280,16 +285,18 @@ final class TableSummaries {
     int remainingCount = maxUpdateCount;
     while (cursor.moveToPreviousRow() && cursor.getRow().getTimeMicros() >= startMicros) {
       StoredEvent event = cursor.getRow();
-      if (!event.isRetraction() && !writer.tryReplace(summary.summary, null, event)) {
+      if (!event.isRetraction() && !writer.tryInsert(summary.summary, event)) {
         removeSummary(summary);
         return remainingCount;
       }
       remainingCount -= writer.getAccumulatorCount();
       if (remainingCount <= 0) {
+        writer.flushInsertions(summary.summary);
         summary.start = event.copyIdentity();
         return remainingCount;
       }
     }
+    writer.flushInsertions(summary.summary);
     summary.start = EventIdentity.MIN;
     summary.isBuilt = true;
     return remainingCount - writer.getAccumulatorCount();
