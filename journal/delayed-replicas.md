@@ -48,8 +48,7 @@ Relays and half rounds stay too. Without them, 4 cases of `SlowStoreTest` and 2 
 
 ## What is left
 
-- **Bytes.** Each voter node sends its rows to every replica. At 100,000 rows/s that is about 14 MB/s per voter with 36 stores, and 133 MB/s with 240, which small machines cannot send. Cells are the remedy:
-  a `Poll` can name sources, since the voter keeps no state for it, but entries, snapshots and the client's routing must then be filtered too. Where all deployments read the same sources, replicas must pass entries on, and poll the primary only for times.
+- **Bytes.** Each voter node sent its rows to every replica, which [forwarders and cells](cells.md) have since changed.
 - A correction reads its shards' positions in turn, and each waits for the delay.
 - A client that has no announced round sends 16 small messages and then waits for a reply, so its first writes took up to 835 ms instead of 665 ms in the simulator.
 - A scan's earlier pages can be up to 0.6 s ahead of reads.

@@ -19,7 +19,7 @@ MUTATIONS = [
     ),
     Mutation(
         "forwarded-closure",
-        [("DelayedFollower", "log.getLastIndex() >= waiting.publication.getLastIndex()", "true")],
+        [("DelayedFollower", "boolean wasOpen =", "addClosure(publication); boolean wasOpen =")],
     ),
     Mutation(
         "cell-refusal",
