@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.genlock.backup.BackupSeries;
+import dev.genlock.backup.BackupWriter;
+import dev.genlock.backup.RowProgress;
 import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.client.GenlockClient;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.location.DataLocation;
@@ -36,6 +39,7 @@ class BackupSeriesEndToEndTest {
 
   @TempDir Path directory;
   private final Instant startTime = Instant.now().minusSeconds(600);
+  private int keyCount = KEY_COUNT;
   private int comparisonCount;
 
   @Test
@@ -50,7 +54,7 @@ class BackupSeriesEndToEndTest {
               () -> cluster.runForJson("source", "rollback", "prep_stats@1"),
               () -> loadRows(cluster, 3, "merge"),
               () -> cluster.runForJson("erase", "restaurant=7", "--wait"),
-              () -> reshardKeyspace(cluster));
+              () -> reshardKeyspace(cluster, 3));
       for (Runnable change : changes) {
         await()
             .pollInSameThread()
@@ -70,6 +74,11 @@ class BackupSeriesEndToEndTest {
       assertThat(series.listChildren()).hasSize(2);
       assertDamagedFileIsNotReused(cluster);
       assertScheduleOutlastsAFailure(cluster);
+      // Each shard now has several pages.
+      keyCount = 60_000;
+      loadRows(cluster, 4, "replace");
+      assertScanSurvivesChange(cluster, () -> reshardKeyspace(cluster, 2));
+      assertScanSurvivesChange(cluster, () -> loadRows(cluster, 5, "replace"));
     }
     series.resolve("29990101T000000.000Z/catalog.bin").writeBytes(new byte[0]);
     try (TestCluster restored = new TestCluster(OPTIONS)) {
@@ -102,6 +111,27 @@ class BackupSeriesEndToEndTest {
         .hasSizeGreaterThanOrEqualTo(2);
     DataLocation.of(base).deleteDirectory();
     assertNewestEqualsFullBackup(cluster, DataLocation.of(next));
+  }
+
+  /** Holds every shard's scan after its first page, until {@code change} has ended. */
+  private void assertScanSurvivesChange(TestCluster cluster, Runnable change) throws Exception {
+    DataLocation backup = DataLocation.of(directory.resolve("changed-" + comparisonCount));
+    RowProgress runChangeOnce =
+        new RowProgress() {
+          private boolean hasRun;
+
+          @Override
+          public synchronized void addRows(long rowCount) {
+            if (!hasRun) {
+              hasRun = true;
+              change.run();
+            }
+          }
+        };
+    try (GenlockClient client = cluster.connectClient()) {
+      new BackupWriter(client, runChangeOnce).writeBackup(backup, null);
+    }
+    assertNewestEqualsFullBackup(cluster, backup);
   }
 
   private void assertScheduleOutlastsAFailure(TestCluster cluster) throws Exception {
@@ -145,20 +175,21 @@ class BackupSeriesEndToEndTest {
     return cluster.runForJson("backup", "--output", series, "--keep=2");
   }
 
-  private static void reshardKeyspace(TestCluster cluster) {
-    cluster.runForJson("keyspace", "pin", 1, "--shards", 3);
+  private static void reshardKeyspace(TestCluster cluster, int shardCount) {
+    cluster.runForJson("keyspace", "pin", 1, "--shards", shardCount);
     await()
         .pollInSameThread()
         .atMost(Duration.ofMinutes(1))
         .until(
             () -> cluster.runForJson("keyspace", "list").at("/keyspaces/0"),
             keyspace ->
-                keyspace.path("shard_count").asInt() == 3 && !keyspace.hasNonNull("reshard_phase"));
+                keyspace.path("shard_count").asInt() == shardCount
+                    && !keyspace.hasNonNull("reshard_phase"));
   }
 
   private void loadRows(TestCluster cluster, int version, String mode) {
     String rows =
-        IntStream.range(0, KEY_COUNT)
+        IntStream.range(0, keyCount)
             .mapToObj(
                 key -> TestCluster.formatRow(key, startTime.plusSeconds(version), key * version))
             .collect(Collectors.joining("\n"));
