@@ -10,19 +10,18 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class ReadSamples {
   private static final int CAPACITY = 64;
 
-  /** The counts cover about the last eight entries. */
-  private static final double DECAY_FACTOR = 7 / 8.0;
+  /** The count of conflicts covers about this many samples, so that chance does not decide. */
+  private static final double WINDOW_SAMPLE_COUNT = 128;
+
+  /** It also covers at most about this many entries, so that it ends when reads are rare. */
+  private static final double WINDOW_ENTRY_COUNT = 256;
 
   /** A client sends only this part of its keys to primaries; beyond it, readers ask them. */
   private static final double MIN_CONFLICT_FRACTION = 1 / 8.0;
 
-  /** Fewer conflicts are chance, or too few reads to matter. */
-  private static final double MIN_CONFLICT_COUNT = 4;
-
   private final AtomicLongArray elements = new AtomicLongArray(CAPACITY);
   private final AtomicLong addedCount = new AtomicLong();
   private long comparedCount;
-  private double sampleCount;
   private double conflictCount;
 
   /** Records the read of one row. Thread-safe. */
@@ -34,10 +33,9 @@ public final class ReadSamples {
   /** Compares the reads since the last call with the keys of a new entry. Shard loop only. */
   public void compareEntry(PendingKeys keys) {
     long end = addedCount.get();
-    sampleCount *= DECAY_FACTOR;
-    conflictCount *= DECAY_FACTOR;
+    conflictCount *= 1 - 1 / WINDOW_ENTRY_COUNT;
     for (long index = Math.max(comparedCount, end - CAPACITY); index < end; index++) {
-      sampleCount++;
+      conflictCount *= 1 - 1 / WINDOW_SAMPLE_COUNT;
       conflictCount += keys.hasElement(elements.getOpaque((int) (index % CAPACITY))) ? 1 : 0;
     }
     comparedCount = end;
@@ -45,6 +43,6 @@ public final class ReadSamples {
 
   /** Returns whether the last entries have written the rows of many reads. Shard loop only. */
   public boolean hasHotRows() {
-    return conflictCount >= Math.max(MIN_CONFLICT_COUNT, MIN_CONFLICT_FRACTION * sampleCount);
+    return conflictCount >= MIN_CONFLICT_FRACTION * WINDOW_SAMPLE_COUNT;
   }
 }

@@ -91,8 +91,8 @@ class VisibilityPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8, 0, true", "8, 56, true", "4, 60, false", "0, 64, false"})
-  void entryOfASmallShardGetsATimeWhileItWritesAnEighthOfTheReadRows(
+  @CsvSource({"8, 0, true", "16, 48, true", "4, 60, false", "0, 64, false"})
+  void entryOfASmallShardGetsATimeWhileItWritesOverAnEighthOfTheReadRows(
       int writtenRowReadCount, int otherRowReadCount, boolean hasTime) {
     try (ReplicaFixture fixture = startWithoutEntry(VisibilitySettings.DEFAULT)) {
       byte[] key = KeyCodec.encodeInt64(1);
