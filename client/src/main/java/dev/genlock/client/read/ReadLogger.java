@@ -7,19 +7,20 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.LoggedRead;
-import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Samples the reads of logged deployments, and sends them to the metadata node, from which the
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * it. Reads beyond a memory limit are dropped and counted. Loop only.
  */
 final class ReadLogger {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadLogger.class);
   private static final long MAX_PENDING_BYTES = Math.min(32 << 20, ReadCall.MAX_REPLY_BYTES / 4);
 
   /** Larger messages would delay the reads that share their connection. */
@@ -48,10 +50,11 @@ final class ReadLogger {
 
   private final ClientContext context;
   private final Supplier<@Nullable NodeLink> linkFinder;
-  private final Map<RouteKey, Batch> batches = new HashMap<>();
+  private Batch batch = new Batch();
   private long pendingBytes;
   private long droppedVectorCount;
 
+  /** The reads of one message. */
   private static final class Batch {
     final List<FinishedRead> reads = new ArrayList<>();
     long byteCount;
@@ -68,7 +71,7 @@ final class ReadLogger {
     if (route.logFraction() > 0
         && !call.isDiagnostic
         && isSampled(call.requestId, route.logFraction())) {
-      addRead(route.key(), new FinishedRead(call, plan, rowStatuses, nowNanos));
+      addRead(new FinishedRead(call, plan, rowStatuses, nowNanos));
     }
   }
 
@@ -80,7 +83,7 @@ final class ReadLogger {
     return (hash >>> 11) * 0x1p-53 < fraction;
   }
 
-  private void addRead(RouteKey key, FinishedRead read) {
+  private void addRead(FinishedRead read) {
     ReadCall call = read.call();
     long byteCount =
         call.getReplyBytes()
@@ -92,66 +95,86 @@ final class ReadLogger {
       droppedVectorCount += call.vectorCount;
       return;
     }
-    Batch batch = batches.computeIfAbsent(key, unused -> new Batch());
-    if (batch.reads.isEmpty()) {
-      context.loop.schedule(BATCH_DELAY_NANOS, () -> encodeBatch(key, batch));
+    Batch current = batch;
+    if (current.reads.isEmpty()) {
+      context.loop.schedule(BATCH_DELAY_NANOS, () -> encodeBatch(current));
     }
-    batch.reads.add(read);
-    batch.byteCount += byteCount;
-    batch.vectorCount += call.vectorCount;
+    current.reads.add(read);
+    current.byteCount += byteCount;
+    current.vectorCount += call.vectorCount;
     pendingBytes += byteCount;
-    if (batch.byteCount >= BATCH_BYTES) {
-      encodeBatch(key, batch);
+    if (current.byteCount >= BATCH_BYTES) {
+      encodeBatch(current);
     }
   }
 
-  private void encodeBatch(RouteKey key, Batch batch) {
-    if (batches.remove(key, batch)) {
+  private void encodeBatch(Batch finished) {
+    if (finished.equals(batch)) {
+      batch = new Batch();
       ENCODER.execute(
           () -> {
-            byte[] reads = encodeReads(batch);
-            context.loop.execute(() -> sendReads(key, batch, reads));
+            List<ClientRequest.RouteLog> routes = encodeReads(finished.reads);
+            context.loop.execute(() -> sendReads(finished, routes));
           });
     }
   }
 
   /** Sends what is left, before the client closes. */
   void flushReads() {
-    batches.forEach((key, batch) -> sendReads(key, batch, encodeReads(batch)));
-    batches.clear();
-  }
-
-  /** Returns null if the reads exceed the limit of a message or of their request features. */
-  private static byte @Nullable [] encodeReads(Batch batch) {
-    try {
-      List<LoggedRead> reads = batch.reads.stream().map(FinishedRead::toLoggedRead).toList();
-      return MessageCodec.tryEncodeVersioned(
-          LoggedRead.Batch.FORMAT_VERSION,
-          new LoggedRead.Batch(reads),
-          ClientRequest.LogReads.MAX_BYTES);
-    } catch (GenlockException e) {
-      return null;
-    } finally {
-      batch.reads.clear();
+    Batch finished = batch;
+    batch = new Batch();
+    if (!finished.reads.isEmpty()) {
+      sendReads(finished, encodeReads(finished.reads));
     }
   }
 
-  private void sendReads(RouteKey key, Batch batch, byte @Nullable [] reads) {
-    NodeLink link = linkFinder.get();
-    if (link == null || reads == null) {
-      finishBatch(batch, batch.vectorCount);
-      return;
-    }
-    long reportedCount = droppedVectorCount;
+  /**
+   * Empties {@code reads}. It omits a route that exceeds the limit of its size or of request
+   * features.
+   */
+  private static List<ClientRequest.RouteLog> encodeReads(List<FinishedRead> reads) {
+    List<ClientRequest.RouteLog> routes = new ArrayList<>();
+    reads.stream()
+        .collect(Collectors.groupingBy(read -> read.call().binding.route.state.key()))
+        .forEach(
+            (key, routeReads) -> {
+              try {
+                LoggedRead.Batch logged =
+                    new LoggedRead.Batch(
+                        routeReads.stream().map(FinishedRead::toLoggedRead).toList());
+                byte[] bytes =
+                    MessageCodec.tryEncodeVersioned(
+                        LoggedRead.Batch.FORMAT_VERSION, logged, ClientRequest.RouteLog.MAX_BYTES);
+                if (bytes != null) {
+                  routes.add(
+                      new ClientRequest.RouteLog(
+                          key,
+                          bytes,
+                          routeReads.stream().mapToInt(read -> read.call().vectorCount).sum()));
+                }
+              } catch (GenlockException e) {
+                LOG.debug("Reads of deployment {} are not logged", key.deployment(), e);
+              }
+            });
+    reads.clear();
+    return routes;
+  }
+
+  private void sendReads(Batch finished, List<ClientRequest.RouteLog> routes) {
+    long encodedCount = routes.stream().mapToLong(ClientRequest.RouteLog::vectorCount).sum();
+    long reportedCount = droppedVectorCount + finished.vectorCount - encodedCount;
     droppedVectorCount = 0;
-    link.sendNotification(
-        new ClientRequest.LogReads(key, reads, batch.vectorCount, reportedCount),
-        SEND_TIMEOUT_NANOS,
-        isDone -> finishBatch(batch, isDone ? 0 : batch.vectorCount + reportedCount));
-  }
-
-  private void finishBatch(Batch batch, long droppedCount) {
-    pendingBytes -= batch.byteCount;
-    droppedVectorCount += droppedCount;
+    Consumer<Boolean> finish =
+        isDone -> {
+          pendingBytes -= finished.byteCount;
+          droppedVectorCount += isDone ? 0 : encodedCount + reportedCount;
+        };
+    NodeLink link = linkFinder.get();
+    if (link == null) {
+      finish.accept(false);
+    } else {
+      link.sendNotification(
+          new ClientRequest.LogReads(routes, reportedCount), SEND_TIMEOUT_NANOS, finish);
+    }
   }
 }

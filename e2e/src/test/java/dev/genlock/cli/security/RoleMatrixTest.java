@@ -342,7 +342,10 @@ class RoleMatrixTest {
     addRow.accept(Access.ADMIN, new ClientRequest.ReadChanges(1, -1, 0, false));
     addRow.accept(Access.ADMIN, new ClientRequest.DescribeSources(0));
     addRow.accept(Access.ADMIN, new ClientRequest.GetReadLog(0, 0));
-    addRow.accept(Access.READ, new ClientRequest.LogReads(routes.getFirst(), new byte[0], 0, 0));
+    addRow.accept(
+        Access.READ,
+        new ClientRequest.LogReads(
+            List.of(new ClientRequest.RouteLog(routes.getFirst(), new byte[0], 0)), 0));
     addRow.accept(
         Access.MONITOR,
         new ClientRequest.Admin(

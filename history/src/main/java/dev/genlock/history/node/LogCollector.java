@@ -52,13 +52,13 @@ final class LogCollector {
                 writer.getPublishedIndex().logPositions().getOrDefault(nodeId, 0L)));
     metrics.droppedVectors.increment((double) reply.droppedVectorCount());
     Map<String, List<Block>> blocks = new HashMap<>();
-    for (ClientRequest.LogReads request : reply.requests()) {
+    for (ClientRequest.RouteLog route : reply.routes()) {
       try {
-        List<Block> converted = convertReads(request, getResolver(request.key().manifestId()));
+        List<Block> converted = convertReads(route, getResolver(route.key().manifestId()));
         blocks
-            .computeIfAbsent(Tables.getLogTable(request.key().deployment()), _ -> new ArrayList<>())
+            .computeIfAbsent(Tables.getLogTable(route.key().deployment()), _ -> new ArrayList<>())
             .addAll(converted);
-        metrics.loggedVectors.increment(request.vectorCount());
+        metrics.loggedVectors.increment(route.vectorCount());
       } catch (RuntimeException e) {
         if (e instanceof GenlockException error && error.getCode().isRetryable()) {
           throw e;
@@ -66,9 +66,9 @@ final class LogCollector {
         // The message could quote a key.
         LOG.warn(
             "Dropped malformed reads of deployment {}: {}",
-            request.key().deployment(),
+            route.key().deployment(),
             e.getClass().getName());
-        metrics.droppedVectors.increment(request.vectorCount());
+        metrics.droppedVectors.increment(route.vectorCount());
       }
     }
     writer.appendLog(blocks, nodeId, reply.position());
@@ -91,14 +91,14 @@ final class LogCollector {
   }
 
   /** Decodes each read in full, so that a malformed one cannot fail a later query or erasure. */
-  private static List<Block> convertReads(ClientRequest.LogReads request, ReadResolver resolver) {
+  private static List<Block> convertReads(ClientRequest.RouteLog route, ReadResolver resolver) {
     List<Block> blocks = new ArrayList<>();
     for (LoggedRead read :
         MessageCodec.decodeRequest(
                 LoggedRead.Batch.FORMAT_VERSION,
-                request.reads(),
+                route.reads(),
                 0,
-                request.reads().length,
+                route.reads().length,
                 LoggedRead.Batch.class)
             .reads()) {
       ServedRead served = resolver.resolveRead(read);
@@ -108,7 +108,7 @@ final class LogCollector {
               .takeWhile(view -> view.binding instanceof ViewBinding)
               .map(view -> ((ViewBinding) view.binding).getEntities())
               .toList();
-      blocks.add(new StoredRead(request.key().manifestId(), entities, read).toBlock());
+      blocks.add(new StoredRead(route.key().manifestId(), entities, read).toBlock());
     }
     return blocks;
   }

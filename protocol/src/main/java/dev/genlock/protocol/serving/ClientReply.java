@@ -197,7 +197,7 @@ public record ClientReply(long requestId, Body body) {
    * @param droppedVectorCount what clients and the node have dropped since its last such reply
    */
   public record ReadLog(
-      List<ClientRequest.LogReads> requests, long position, boolean isLast, long droppedVectorCount)
+      List<ClientRequest.RouteLog> routes, long position, boolean isLast, long droppedVectorCount)
       implements Body {}
 
   /**

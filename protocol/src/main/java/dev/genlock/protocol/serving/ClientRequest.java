@@ -221,11 +221,12 @@ public record ClientRequest(long requestId, Body body) {
   /**
    * Passes sampled reads on to the history node. Answered by {@link ClientReply.Done}.
    *
-   * @param reads an encoded {@link LoggedRead.Batch}, which a store node does not decode
    * @param droppedVectorCount what the client has dropped since its last such request
    */
-  public record LogReads(RouteKey key, byte[] reads, int vectorCount, long droppedVectorCount)
-      implements Body {
+  public record LogReads(List<RouteLog> routes, long droppedVectorCount) implements Body {}
+
+  /** {@code reads} is an encoded {@link LoggedRead.Batch}, which a store node does not decode. */
+  public record RouteLog(RouteKey key, byte[] reads, int vectorCount) {
     public static final int MAX_BYTES = 4 << 20;
   }
 

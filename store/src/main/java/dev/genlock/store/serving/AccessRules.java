@@ -53,7 +53,9 @@ final class AccessRules {
           ClientRequest.GetReadLog _ ->
           principal.checkAdmin();
       case ClientRequest.LogReads log ->
-          principal.checkRead(log.key().deployment(), log.key().manifestId());
+          log.routes()
+              .forEach(
+                  route -> principal.checkRead(route.key().deployment(), route.key().manifestId()));
       case ClientRequest.Proxy proxy -> checkRequest(principal, proxy.unwrapRequest(), image);
       case ClientRequest.ResolveView _ -> principal.checkMonitor();
       case ClientRequest.Subscribe _,

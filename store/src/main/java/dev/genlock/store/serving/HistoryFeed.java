@@ -1,10 +1,5 @@
 package dev.genlock.store.serving;
 
-import static dev.genlock.core.error.GenlockException.formatValue;
-import static dev.genlock.core.error.GenlockException.invalidArgument;
-
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.NodeInfo;
@@ -27,7 +22,7 @@ final class HistoryFeed {
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
   /** By position. The oldest are dropped while the history node is absent or slow. */
-  private final TreeMap<Long, ClientRequest.LogReads> queue = new TreeMap<>();
+  private final TreeMap<Long, ClientRequest.RouteLog> queue = new TreeMap<>();
 
   private long queuedBytes;
   private long lastPosition;
@@ -35,23 +30,18 @@ final class HistoryFeed {
   private long droppedVectorCount;
 
   void addReads(NodeSession session, ClientRequest.LogReads request) {
-    Deployment deployment = session.getImage().deployments().get(request.key().deployment());
-    if (request.reads().length > ClientRequest.LogReads.MAX_BYTES
-        || request.vectorCount() < 0
-        || request.droppedVectorCount() < 0) {
-      throw invalidArgument(
-          "reads has %d bytes, vectorCount is %d and droppedVectorCount %d"
-              .formatted(
-                  request.reads().length, request.vectorCount(), request.droppedVectorCount()));
-    } else if (deployment == null) {
-      throw new GenlockException(
-          ErrorCode.NOT_FOUND,
-          "deployment " + formatValue(request.key().deployment()) + " does not exist");
+    droppedVectorCount += Math.clamp(request.droppedVectorCount(), 0, Integer.MAX_VALUE);
+    lastPosition = Math.max(lastPosition, session.getClusterTimeMicros());
+    for (ClientRequest.RouteLog route : request.routes()) {
+      if (route.vectorCount() > 0
+          && route.reads().length <= ClientRequest.RouteLog.MAX_BYTES
+          && session.getImage().deployments().containsKey(route.key().deployment())) {
+        queue.put(++lastPosition, route);
+        queuedBytes += REQUEST_OVERHEAD_BYTES + route.reads().length;
+      } else {
+        droppedVectorCount += Math.max(0, route.vectorCount());
+      }
     }
-    droppedVectorCount += request.droppedVectorCount();
-    lastPosition = Math.max(lastPosition + 1, session.getClusterTimeMicros());
-    queue.put(lastPosition, request);
-    queuedBytes += REQUEST_OVERHEAD_BYTES + request.reads().length;
     while (queuedBytes > MAX_QUEUED_BYTES) {
       boolean isSent = queue.firstKey() <= sentPosition;
       int vectorCount = removeOldest().vectorCount();
@@ -66,26 +56,26 @@ final class HistoryFeed {
     lastPosition =
         Math.max(lastPosition, Math.max(request.afterPosition(), session.getClusterTimeMicros()));
     sentPosition = lastPosition;
-    List<ClientRequest.LogReads> requests = new ArrayList<>();
+    List<ClientRequest.RouteLog> routes = new ArrayList<>();
     long byteCount = 0;
-    for (Map.Entry<Long, ClientRequest.LogReads> entry :
+    for (Map.Entry<Long, ClientRequest.RouteLog> entry :
         queue.tailMap(request.afterPosition(), false).entrySet()) {
       if (byteCount >= MAX_REPLY_BYTES) {
         sentPosition = entry.getKey() - 1;
         break;
       }
-      requests.add(entry.getValue());
+      routes.add(entry.getValue());
       byteCount += REQUEST_OVERHEAD_BYTES + entry.getValue().reads().length;
     }
     ClientReply.ReadLog reply =
         new ClientReply.ReadLog(
-            requests, sentPosition, sentPosition == lastPosition, droppedVectorCount);
+            routes, sentPosition, sentPosition == lastPosition, droppedVectorCount);
     droppedVectorCount = 0;
     return reply;
   }
 
-  private ClientRequest.LogReads removeOldest() {
-    ClientRequest.LogReads oldest = queue.pollFirstEntry().getValue();
+  private ClientRequest.RouteLog removeOldest() {
+    ClientRequest.RouteLog oldest = queue.pollFirstEntry().getValue();
     queuedBytes -= REQUEST_OVERHEAD_BYTES + oldest.reads().length;
     return oldest;
   }
