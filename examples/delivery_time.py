@@ -254,7 +254,8 @@ def monitor_features(client, directory):
 
     print("9. Train on what the cluster served, without any file.")
     rows = write_kitchens(1)
-    labels = orders.assign(event_time=pd.Timestamp.now("UTC"), minutes=rows["prep_seconds"] / 60)
+    order_time = pd.Timestamp.now("UTC") + pd.Timedelta("100ms")  # Clocks differ a little.
+    labels = orders.assign(event_time=order_time, minutes=rows["prep_seconds"] / 60)
     baseline = directory / "baseline.json"
     frame = genlock.build_training_set(manifest, labels, history=history, baseline_file=baseline)
     assert np.array_equal(frame["kitchen:prep_time"], rows["prep_seconds"])

@@ -4,9 +4,8 @@ import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.KeyHash;
-import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.serving.ClientRequest;
-import dev.genlock.protocol.serving.LoggedRead;
+import dev.genlock.protocol.serving.LoggedReadCodec;
 import dev.genlock.protocol.serving.RouteState;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
@@ -139,13 +138,10 @@ final class ReadLogger {
         .forEach(
             (key, routeReads) -> {
               try {
-                LoggedRead.Batch logged =
-                    new LoggedRead.Batch(
-                        routeReads.stream().map(FinishedRead::toLoggedRead).toList());
                 byte[] bytes =
-                    MessageCodec.tryEncodeVersioned(
-                        LoggedRead.Batch.FORMAT_VERSION, logged, ClientRequest.RouteLog.MAX_BYTES);
-                if (bytes != null) {
+                    LoggedReadCodec.encodeReads(
+                        routeReads.stream().map(FinishedRead::toLoggedRead).toList());
+                if (bytes.length <= ClientRequest.RouteLog.MAX_BYTES) {
                   routes.add(
                       new ClientRequest.RouteLog(
                           key,

@@ -173,7 +173,7 @@ public final class FeatureLog {
     StoredRead stored = StoredRead.fromBlock(block);
     return resolvers
         .computeIfAbsent(
-            stored.manifestId(),
+            stored.header().manifestId(),
             id ->
                 new ReadResolver(
                     manifestsByTag.getOrDefault(id.hashCode(), List.of()).stream()

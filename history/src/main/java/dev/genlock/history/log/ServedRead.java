@@ -61,7 +61,6 @@ public record ServedRead(Manifest manifest, LoggedRead read, List<ServedView> vi
     return keys;
   }
 
-  /** Decodes everything, and so throws if the read is malformed. */
   public Description describe() {
     List<Feature> features = new ArrayList<>();
     List<Integer> viewIndexes = new ArrayList<>();

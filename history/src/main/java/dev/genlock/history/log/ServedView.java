@@ -92,6 +92,20 @@ public final class ServedView {
         : null;
   }
 
+  /** Throws unless the key and every value can be decoded. */
+  void checkRow(LoggedRead.Row row) {
+    if (keyCodec != null) {
+      var _ = keyCodec.decode(row.key(), 0, row.key().length);
+    }
+    if (row.status() != FeatureStatus.NOT_FOUND) {
+      Objects.checkFromIndexSize(0, layout.getFixedSize(), row.bytes().length);
+      for (int column = 0; column < layout.getColumnCount(); column++) {
+        var _ =
+            layout.getType(column).isFixedWidth() ? null : layout.getValue(row.bytes(), 0, column);
+      }
+    }
+  }
+
   /** Returns the values of the binding's key fields. A request view has none. */
   public Map<String, Object> decodeKey(LoggedRead.Row row) {
     Map<String, Object> fields = new LinkedHashMap<>();

@@ -4,27 +4,42 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.history.file.Block;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.serving.LoggedRead;
+import dev.genlock.protocol.serving.LoggedReadCodec;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 
-/**
- * A block of a log table.
- *
- * @param entities those of the key of each stored view, which precede the read's request views. An
- *     erasure needs no manifest.
- */
-public record StoredRead(
-    String manifestId, List<List<EntityDefinition>> entities, LoggedRead read) {
+/** A block of a log table: the length of the encoded header, that header, and the read. */
+public record StoredRead(Header header, LoggedRead read) {
+  /**
+   * What the reads of one reader share.
+   *
+   * @param entities those of the key of each stored view, which precede the read's request views,
+   *     so that an erasure needs no manifest
+   */
+  public record Header(String manifestId, List<List<EntityDefinition>> entities) {}
+
   public static StoredRead fromBlock(Block block) {
-    return MessageCodec.decode(block.bytes(), StoredRead.class);
+    ByteBuffer input = ByteBuffer.wrap(block.bytes());
+    byte[] header = new byte[input.getInt()];
+    input.get(header);
+    return new StoredRead(
+        MessageCodec.decode(header, Header.class), LoggedReadCodec.decodeRead(input));
   }
 
   public Block toBlock() {
-    return new Block(
-        Objects.hashCode(read.requestId()), read.timeMicros(), MessageCodec.encode(this));
+    return createBlock(MessageCodec.encode(header), read);
   }
 
-  public StoredRead withVectors(List<LoggedRead.Vector> vectors) {
-    return new StoredRead(manifestId, entities, read.withVectors(vectors));
+  static Block createBlock(byte[] header, LoggedRead read) {
+    byte[] bytes = LoggedReadCodec.encodeReads(List.of(read));
+    return new Block(
+        Objects.hashCode(read.requestId()),
+        read.timeMicros(),
+        ByteBuffer.allocate(Integer.BYTES + header.length + bytes.length)
+            .putInt(header.length)
+            .put(header)
+            .put(bytes)
+            .array());
   }
 }

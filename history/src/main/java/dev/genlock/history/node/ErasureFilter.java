@@ -60,7 +60,7 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
   private @Nullable Block filterRead(Block block) {
     StoredRead stored = StoredRead.fromBlock(block);
     List<KeyCodec> codecs =
-        stored.entities().stream()
+        stored.header().entities().stream()
             .map(entities -> keyCodecs.computeIfAbsent(entities, KeyCodec::of))
             .toList();
     List<LoggedRead.Vector> vectors =
@@ -71,13 +71,15 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
                         .noneMatch(
                             view ->
                                 isErased(
-                                    stored.entities().get(view),
+                                    stored.header().entities().get(view),
                                     codecs.get(view),
                                     vector.rows().get(view).key())))
             .toList();
     return vectors.size() == stored.read().vectors().size()
         ? block
-        : vectors.isEmpty() ? null : stored.withVectors(vectors).toBlock();
+        : vectors.isEmpty()
+            ? null
+            : new StoredRead(stored.header(), stored.read().withVectors(vectors)).toBlock();
   }
 
   private boolean isErased(List<EntityDefinition> entities, KeyCodec codec, byte[] key) {

@@ -2,20 +2,16 @@ package dev.genlock.history.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
-import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.Tables;
 import dev.genlock.history.log.ReadResolver;
-import dev.genlock.history.log.ServedRead;
-import dev.genlock.history.log.StoredRead;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
-import dev.genlock.protocol.serving.LoggedRead;
+import dev.genlock.protocol.serving.LoggedReadCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,25 +86,10 @@ final class LogCollector {
     return resolver;
   }
 
-  /** Decodes each read in full, so that a malformed one cannot fail a later query or erasure. */
   private static List<Block> convertReads(ClientRequest.RouteLog route, ReadResolver resolver) {
     List<Block> blocks = new ArrayList<>();
-    for (LoggedRead read :
-        MessageCodec.decodeRequest(
-                LoggedRead.Batch.FORMAT_VERSION,
-                route.reads(),
-                0,
-                route.reads().length,
-                LoggedRead.Batch.class)
-            .reads()) {
-      ServedRead served = resolver.resolveRead(read);
-      var _ = served.describe();
-      List<List<EntityDefinition>> entities =
-          served.views().stream()
-              .takeWhile(view -> view.binding instanceof ViewBinding)
-              .map(view -> ((ViewBinding) view.binding).getEntities())
-              .toList();
-      blocks.add(new StoredRead(route.key().manifestId(), entities, read).toBlock());
+    for (ByteBuffer input = ByteBuffer.wrap(route.reads()); input.hasRemaining(); ) {
+      blocks.add(resolver.convertRead(LoggedReadCodec.decodeRead(input)));
     }
     return blocks;
   }

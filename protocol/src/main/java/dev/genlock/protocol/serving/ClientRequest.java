@@ -225,7 +225,7 @@ public record ClientRequest(long requestId, Body body) {
    */
   public record LogReads(List<RouteLog> routes, long droppedVectorCount) implements Body {}
 
-  /** {@code reads} is an encoded {@link LoggedRead.Batch}, which a store node does not decode. */
+  /** {@code reads} come from {@link LoggedReadCodec}. A store node does not decode them. */
   public record RouteLog(RouteKey key, byte[] reads, int vectorCount) {
     public static final int MAX_BYTES = 4 << 20;
   }

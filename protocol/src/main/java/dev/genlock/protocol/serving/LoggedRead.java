@@ -43,9 +43,4 @@ public record LoggedRead(
    *     read.
    */
   public record Row(byte[] key, FeatureStatus status, byte[] bytes) {}
-
-  /** Reads of one route. */
-  public record Batch(List<LoggedRead> reads) {
-    public static final byte FORMAT_VERSION = 1;
-  }
 }

@@ -225,7 +225,7 @@ final class RouteFrames {
   }
 
   /** Returns the length of a text or list, each of whose elements takes at least one byte. */
-  private static int readLength(ByteBuffer frame) {
+  static int readLength(ByteBuffer frame) {
     int length = frame.getInt();
     if (length < 0 || length > frame.remaining()) {
       throw GenlockException.invalidArgument(

@@ -1,0 +1,116 @@
+package dev.genlock.history.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.history.file.Block;
+import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.location.DataLocation;
+import dev.genlock.testing.S3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryWriterTest {
+  private static final String TABLE = "table";
+
+  @TempDir Path path;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterWriterFencesTheEarlierOne(boolean usesS3) throws IOException {
+    HistoryDirectory directory =
+        new HistoryDirectory(
+            DataLocation.parse(
+                usesS3 ? S3Server.getInstance().createBucket() + "/history" : path.toString()));
+    HistoryWriter first = HistoryWriter.open(directory, "cluster", 0);
+    publishBlock(first, 1);
+    HistoryWriter second = HistoryWriter.open(directory, "cluster", 0);
+    assertThatThrownBy(() -> publishBlock(first, -1))
+        .isInstanceOf(HistoryWriter.FencedException.class);
+
+    // The index number that the first writer tries next becomes free again.
+    for (int tag = 2; tag <= 6; tag++) {
+      publishBlock(second, tag);
+    }
+    assertThatThrownBy(first::flush).isInstanceOf(HistoryWriter.FencedException.class);
+    assertThat(readTags(directory, directory.readNewestIndex())).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void aFailedFlushLosesAndRepeatsNoBlock() throws IOException {
+    HistoryWriter writer = openWriter();
+    Path obstacle =
+        Files.createFile(Files.createDirectories(path.resolve("tables")).resolve(TABLE));
+    assertThatThrownBy(() -> publishBlock(writer, 1)).isInstanceOf(IOException.class);
+    Files.delete(obstacle);
+    publishBlock(writer, 2);
+
+    assertThat(readTags(writer.directory, writer.directory.readNewestIndex()))
+        .containsExactly(1, 2);
+  }
+
+  @Test
+  void mergesKeepTheOrderOfBlocks() throws IOException {
+    HistoryWriter writer = openWriter();
+    FileMaintainer maintainer = new FileMaintainer(writer);
+    for (int tag = 0; tag < 35; tag++) {
+      publishBlock(writer, tag);
+      maintainer.mergeSmallFiles();
+    }
+
+    HistoryIndex index = writer.directory.readNewestIndex();
+    assertThat(index.listFiles(TABLE)).hasSize(5);
+    assertThat(readTags(writer.directory, index))
+        .isEqualTo(IntStream.range(0, 35).boxed().toList());
+  }
+
+  @Test
+  void aDamagedFileIsNamed() throws IOException {
+    HistoryWriter writer = openWriter();
+    publishBlock(writer, 1);
+    DataLocation file = writer.directory.listTableFiles().getFirst();
+    byte[] bytes = file.readBytes();
+    bytes[bytes.length - 1] ^= 1;
+    file.writeBytes(bytes);
+
+    assertThatThrownBy(() -> readTags(writer.directory, writer.getPublishedIndex()))
+        .hasMessageContaining(file + " is damaged");
+  }
+
+  @Test
+  void aLocationWithOtherContentIsRefused() throws IOException {
+    HistoryWriter writer = openWriter();
+    publishBlock(writer, 1);
+    assertThatThrownBy(() -> HistoryWriter.open(writer.directory, "other", 0))
+        .hasMessageContaining("history of cluster cluster");
+
+    DataLocation.of(path.resolve("index")).deleteDirectory();
+    assertThatThrownBy(this::openWriter).hasMessageContaining("no history index");
+  }
+
+  private HistoryWriter openWriter() throws IOException {
+    return HistoryWriter.open(new HistoryDirectory(DataLocation.of(path)), "cluster", 0);
+  }
+
+  private static void publishBlock(HistoryWriter writer, int tag) throws IOException {
+    writer.append(Map.of(TABLE, List.of(new Block(tag, 0, new byte[3]))), List.of());
+    writer.flush();
+  }
+
+  private static List<Integer> readTags(HistoryDirectory directory, HistoryIndex index)
+      throws IOException {
+    List<Integer> tags = new ArrayList<>();
+    directory.readBlocks(index, TABLE, 0, 0, block -> tags.add(block.tag()));
+    return tags;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.genlock.history.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowWriter;
+import dev.genlock.history.file.Block;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.Segment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Rows are named by their event times. The first span covers 100 to 199, and the second 300 to 399,
+ * with a scan until 350.
+ */
+class KeyTimelineTest {
+  private static final byte[] KEY = KeyCodec.encodeInt64(7);
+  private static final long UNKNOWN = -1;
+  private static final long ABSENT = 0;
+  private static final SourceDefinition SOURCE =
+      new SourceDefinition(
+          "stats",
+          List.of(new EntityDefinition("item", "id", ValueType.INT64)),
+          "time",
+          null,
+          List.of(new ColumnDefinition("x", ValueType.INT64, null, null)),
+          InitialLoad.NONE,
+          null,
+          null,
+          null);
+
+  @Test
+  void aGapIsKnownOnlyForAKeyThatDidNotChangeInIt() {
+    assertThat(findRows(1, 0, createCommit(1, 150, 10), createScan(2, 10)))
+        .containsExactly(UNKNOWN, ABSENT, 10L, 10L, 10L, 10L, UNKNOWN);
+    assertThat(findRows(1, 0, createCommit(1, 150, 10), createScan(2, 20)))
+        .containsExactly(UNKNOWN, ABSENT, 10L, UNKNOWN, 20L, 20L, UNKNOWN);
+  }
+
+  @Test
+  void aSwitchOrForcedRecoveryInAGapMayHaveUndoneAWrite() {
+    assertThat(findRows(2, 0, createCommit(1, 150, 10), createScan(2, 10)).get(3))
+        .isEqualTo(UNKNOWN);
+    assertThat(findRows(1, 9, createCommit(1, 150, 10), createScan(2, 10)).get(3))
+        .isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void aScanThatFoundALaterWriteSaysNothingAboutTheTimeBeforeIt() {
+    assertThat(findRows(2, 0, createCommit(2, 320, 20), createScan(2, 20)).subList(4, 6))
+        .containsExactly(UNKNOWN, 20L);
+    assertThat(findRows(2, 0, createCommit(2, 320, 20), createScan(2, 10)).subList(4, 6))
+        .containsExactly(10L, 20L);
+  }
+
+  private static List<Long> findRows(
+      int secondVersionId, long secondRecoveryEpoch, Block... blocks) {
+    KeyTimeline timeline =
+        new KeyTimeline(
+            new SourceTimeline.Query(
+                new HistoryIndex.Source(1, 1, 1, SOURCE, 0, Long.MAX_VALUE), Long.MAX_VALUE, 0),
+            List.of(
+                new Span(new Segment(1, 1, 100, 1, 100), 199, 0),
+                new Span(new Segment(2, 2, 300, secondVersionId, 350), 399, secondRecoveryEpoch)));
+    List<Long> times = List.of(99L, 149L, 150L, 250L, 310L, 399L, 400L);
+    times.forEach(timeline::addTime);
+    timeline.prepareSpans();
+    for (Block block : blocks) {
+      RowBlockReader row = new RowBlockReader(block.bytes());
+      row.next();
+      timeline.addRow(block, row, KEY);
+    }
+    timeline.finish();
+    return times.stream()
+        .map(timeline::findRow)
+        .map(
+            row ->
+                row == null
+                    ? ABSENT
+                    : row.length == 0 ? UNKNOWN : RowHeader.getEventTimeMicros(row, 0))
+        .toList();
+  }
+
+  private static Block createScan(int segmentId, long eventMicros) {
+    return createCommit(-segmentId, 0, eventMicros);
+  }
+
+  private static Block createCommit(int segmentId, long commitMicros, long eventMicros) {
+    RowWriter row = new RowWriter(RowLayout.of(SOURCE));
+    int length = row.writeTombstone(eventMicros, eventMicros);
+    RowBlockWriter rows = new RowBlockWriter();
+    rows.append(1, KEY, 0, KEY.length, row.getBuffer(), 0, length);
+    return new Block(segmentId, commitMicros, rows.toByteArray());
+  }
+}
