@@ -58,4 +58,26 @@ On one-core machines with 75,000 rows/s, three delays ran side by side on 16 cli
 The shorter delay hedged up to one read in 17 wherever that percentile exceeded 3 ms, and that includes a large machine near saturation, where each hedge
 lengthens the queue. `dense.yaml` at 1,200,000 vectors/s had windows of 41 and 20 ms with 1.11 messages per vector, and with twice the percentile 18.8 (the mass rollback) and 4.8 ms with 1.02.
 That is one run each, and the first had four times the wait for the host's CPUs. The delay is twice the percentile again, which gives up 2 ms on one-core machines.
-Untried: the shorter delay only while the nodes report a low load.
+
+## Stores that stall
+
+On 151 machines, six of 36 stores lost 10 to 46% of their time to their hosts, and reads had 0.9 times the echo's p99. Three things kept the client from doing better:
+
+- It steered by the mean round trip, but dropped an overtaken attempt before its reply came, so the mean missed the long stalls. The rest added less than the 2 ms at which the zone gives way.
+- Twice the 95th percentile is about 10 ms there, so a hedged read missed the limit anyway.
+- With only three readers it sent no pings, so the first hedge had to open a connection.
+
+`LargeClusterTest` models a cell in virtual time: three nodes in three zones, 12 clients with 80 reads/s, round trips of 1.2 ms plus an exponential 1.2 ms, and stalls of an exponential 12 ms. One seed, 30 s.
+
+| Each adds to the one before | One node stalls 25% of the time: p99, p99.9 in ms; its reads; messages per read | All stall 5%: p99, p99.9; messages |
+|---|---|---|
+| Before | 12.8, 19.7; 12.6%; 1.017 | 11.8, 15.2; 1.021 |
+| A lost hedge raises the node's cost (`LostHedges`) | 7.4, 13.0; 2.1%; 1.006 | 12.3, 15.2; 1.022 |
+| The delay's multiple follows the client's rate, 1.1 at 80 reads/s | 6.9, 9.0; 5.5%; 1.054 | 7.8, 10.6; 1.070 |
+
+Steering cannot help when all nodes stall alike, and the short delay cannot keep reads off a bad node, so both stay. The price is up to one needless message in 17 for a quiet client.
+`clientsKeepFewConnectionsAndLoadTheNodesEvenly` now has 1.027 messages per read, and its bound went from 1.01 to 1.06. From 900 reads/s the delay is what it was, so the collapse above cannot return through busy clients.
+Thousands of quiet clients near saturation would add those 6%; that was not measured.
+
+Letting the balancer choose a preferred node among three readers failed `opensConnectionsOnDemandAndClosesIdleOnes`: a burst no longer spread. Those readers are only pinged.
+No choice of store helps a read whose own machine is stalled.
