@@ -81,3 +81,27 @@ Thousands of quiet clients near saturation would add those 6%; that was not meas
 
 Letting the balancer choose a preferred node among three readers failed `opensConnectionsOnDemandAndClosesIdleOnes`: a burst no longer spread. Those readers are only pinged.
 No choice of store helps a read whose own machine is stalled.
+
+### On processes
+
+`genlock bench` with six stores, 120 clients, 10,000 vectors/s and no writes ran on an idle 32-core machine, for 10 s after a warm-up of 5 s. SIGSTOP paused two stores for 25% of the time and the others for 1%,
+for an exponential 12 ms each time. The echo's servers were paused likewise. Three alternating runs:
+
+| | p99, ms | p99.9, ms | Messages per vector | The echo's p99, ms |
+|---|---|---|---|---|
+| Before (29e4597b) | 3.54, 3.52, 3.54 | 6.6, 9.0, 6.5 | 1.054, 1.052, 1.054 | 26.8, 25.3, 25.5 |
+| After (3b8a5621) | 3.33, 3.33, 3.42 | 7.2, 6.4, 7.4 | 1.010, 1.048, 1.046 | 29.1, 28.8, 22.3 |
+
+**That is almost no gain.** With round trips of 0.3 ms both versions hedge at the minimum of 3 ms, and both beat the echo. I expected 1.01 messages in every run.
+Caches that were still joining after the short warm-up would explain the other two, but that was not checked.
+
+On 122 small machines (3b8a5621, 26,000 vectors/s, 100,000 rows/s, one run of 60 s), p99 was 15.9 ms and the echo's 18.9 ms. The stores with much stolen time had 16% of the slowest 1% of reads, and 63% of the echo's.
+The old client did not run there.
+
+### What stands in the way
+
+In that run 54% of the slowest 1% belonged to client machines with much stolen time, for the echo too. A read at p99 started 4.4 ms late, spent 10.0 ms in the network and the sockets, and only 0.75 ms in earlier attempts.
+With 1.018 messages per vector, few hedges of those reads can have won, so a shorter delay would add packets to the machine that is late.
+
+A client process took 437 µs of CPU per vector, and the echo's client 296 µs. Decoding and the benchmark's check of the values take about 70 µs of the difference. In 55 s of one such process on a large machine,
+the loop had 93% of the CPU time, with two wake-ups per read. The compiler had 3%, and there was no collection.

@@ -40,7 +40,23 @@ The dense figures are CPU time in the 7 s around both changes, from one run each
 
 **No gain in the dense workload's latency is shown.** Its CPUs were oversubscribed, with load averages of 36 to 125, and steady windows reached 760 ms. The rollout's worst window still stood out in every run:
 293, 76, 253 and 258 ms before, and 408, 143, 807 and 244 ms after. The last two pairs had no optimizing compiler. In a profile, no client loop spent more than 16 of any 100 ms on the rollback, so that is not the cause.
-An untested suspect is priority inversion: the benchmark opens readers at nice 10, and `ClientContext.submit` takes a lock that the loop takes too. Measure this on an idle machine first.
+
+## The lock in the client
+
+The benchmark opens readers at nice 10, and `ClientContext.submit` took a monitor that the loop takes too. It now uses a lock-free map.
+`dense.yaml` with 100,000 customers ran at 1,000,000 vectors/s on an idle 32-core machine, with windows of 1 s and no other definition change. Three alternating runs:
+
+| | Before (29e4597b) | After (3b8a5621) |
+|---|---|---|
+| Worst p99 in the 5 s from the promotion, which include the rollback, ms | 204, 179, 69 | 29, 24, 25 |
+| Worst p99 in the 4 s before it, ms | 112, 67, 115 | 46, 123, 53 |
+| Worst p99 in the last 5 s, ms | 8.0, 6.2, 10.1 | 5.9, 5.7, 7.1 |
+| Mean late start of the slowest 1% of reads, ms | 17.8, 11.0, 1.1 | 1.3, 0.6, 0.6 |
+| The last client has swapped after the promotion; after the rollback, s | 4.2, 3.2, 3.6; 0.79, 0.88, 1.07 | 2.4, 2.6, 3.2; 0.69, 0.70, 0.65 |
+
+The second commit also steers by [lost hedges](client-hedging.md#stores-that-stall), and the two changes were not measured apart. Fewer late starts point to the lock.
+The warm-up of 12 s was too short, as the second line shows, so the rollout met stores that were 94% busy. **It still misses 10 ms.** The slowest 1% now spend 24 to 43 ms in the network and the sockets,
+while 0.8 to 0.9 store threads per CPU wait for one.
 
 ## Not built
 

@@ -151,6 +151,7 @@ final class FakeNode {
             .putLong(cluster.epoch - epochLag)
             .putInt(leaseMillis * 1000)
             .putLong(getClusterTimeMicros())
+            .putInt((int) (serviceNanos / 1000))
             .array());
     byte flags = request.get(ReadFrames.REQUEST_FLAGS_OFFSET);
     request.position(ReadFrames.REQUEST_HEADER_BYTES);

@@ -3,6 +3,7 @@ package dev.genlock.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.serving.CacheLocation;
 import java.time.Duration;
@@ -103,6 +104,42 @@ class ReadRoutingTest extends ClientFixture {
     cluster.drainReadNodeIds();
     assertThat(countSlowReads(reader, 8000, 1, 1)).isZero();
     assertThat(cluster.drainReadNodeIds()).doesNotContain("c");
+  }
+
+  @Test
+  void timingOfAHedgedReadHasItsPartsAndNamesTheLateNode() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    readVector(reader);
+    FakeNode lateNode = getNode(cluster.drainReadNodeIds().get(0));
+    cluster.nodes.values().forEach(node -> node.serviceNanos = 700_000);
+    lateNode.silent = true;
+    CompletableFuture<List<Object>> parts = new CompletableFuture<>();
+
+    reader.read(
+        reader.createKeyBatch(1).setLong(0, 0, 7),
+        new ReadCallback() {
+          @Override
+          public void onTiming(ReadTiming timing) {
+            parts.complete(
+                List.of(
+                    timing.getQueueNanos(),
+                    timing.getEarlierAttemptNanos() / 1_000_000,
+                    timing.getNetworkNanos(),
+                    timing.getStoreNanos(),
+                    timing.findSlowestStore()));
+          }
+
+          @Override
+          public void onSuccess(FeatureBatch batch) {}
+
+          @Override
+          public void onFailure(GenlockException error) {
+            parts.completeExceptionally(error);
+          }
+        });
+
+    assertThat(awaitResult(parts))
+        .containsExactly(0L, 3L, 200_000L, 700_000L, lateNode.getAddress());
   }
 
   @Test
