@@ -64,7 +64,9 @@ final class WatchChecker {
                         && !history.isBefore(
                             operation.completeNanos(), promotion.operation().invokeNanos())
                         // A client counts a read even if its caller then gives up on it.
-                        && (!operation.succeeded() || read.epoch() < change.call().epoch()));
+                        && (!operation.succeeded()
+                            || (read.epoch() < change.call().epoch()
+                                && hasPromotedRoute(read, promotion))));
     if (!wasRead) {
       report.accept(
           new Violation(
@@ -72,5 +74,12 @@ final class WatchChecker {
               deployment + " was not read after epoch " + promotion.call().epoch(),
               change.operation()));
     }
+  }
+
+  /** A read may have an earlier epoch than {@code promotion} only if that has kept its route. */
+  private boolean hasPromotedRoute(Operation.Read read, RouteTimeline.Change promotion) {
+    return Objects.equals(
+        timeline.getStateAt(read.epoch()).findReadableRoute(read.deployment(), read.manifestId()),
+        promotion.after().getDeployment(read.deployment()).routes().get(read.manifestId()));
   }
 }

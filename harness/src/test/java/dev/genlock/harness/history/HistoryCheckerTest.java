@@ -372,6 +372,34 @@ class HistoryCheckerTest {
     assertThat(check()).containsExactly(Promise.WATCH);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, 7, 20, true",
+    "true, 7, 25, false",
+    "false, 7, 20, false",
+    "false, 5, 20, true"
+  })
+  void watchedReadFollowsThePromotionAndHasItsRoute(
+      boolean movesRoute, long readSeconds, long readEpoch, boolean isReported) {
+    promote(4, 20, "either");
+    Duration duration = Duration.ofSeconds(9);
+    change(
+        6,
+        25,
+        movesRoute
+            ? new AdminRequest.PromoteView(VIEW, 2, DEPLOYMENTS, null, duration, 0.1)
+            : new AdminRequest.PromoteDeployments(
+                Map.of("eta", "either"), null, "v2", duration, 0.1));
+    Admin rollback =
+        new Admin(new AdminRequest.Rollback(DEPLOYMENTS, null, null, false), 30, List.of(), null);
+    operations.add(
+        new Operation(
+            HistoryReply.REGISTRY_CALLER, 6_000_000_000L, 12_000_000_000L, rollback, null));
+    read(readSeconds, readSeconds, "either", readEpoch, missing());
+
+    assertThat(check().contains(Promise.WATCH)).isEqualTo(isReported);
+  }
+
   @Test
   void reportsRollbackToStoppedGeneration() {
     promote(4, 20, "new");
