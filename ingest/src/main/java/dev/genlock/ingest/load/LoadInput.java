@@ -28,14 +28,19 @@ final class LoadInput implements AutoCloseable {
   private final TiedRows tiedRows;
   private final List<String> fileVersions;
   private final BlockSpool spool = new BlockSpool();
-  private final ColumnProfiles profiles;
   private final RowStatistics validated = new RowStatistics();
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
+
+  /** A replace serves only each key's newest row, which older ones must not mask in the check. */
+  private final boolean profilesNewestRows;
+
+  private ColumnProfiles profiles;
 
   LoadInput(
       DuckDatabase database, SourceGeneration source, LoadRequest request, long loadTimeMicros) {
     this.source = source;
     profiles = new ColumnProfiles(source.definition());
+    profilesNewestRows = request.mode() == LoadMode.REPLACE && !source.definition().isEventSource();
     this.loadTimeMicros = loadTimeMicros;
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     files = DataFiles.findFiles(request.patterns());
@@ -48,7 +53,7 @@ final class LoadInput implements AutoCloseable {
   RowStatistics validateRows(LoadProgress progress) {
     progress.onPhaseStarted(LoadProgress.Phase.VALIDATE, rows.getDeclaredRowCount());
     Predicate<RowBlockReader> mayTie;
-    try (TieFilter filter = new TieFilter(TieFilter.HEAP_BUDGET)) {
+    try (TieFilter filter = new TieFilter(TieFilter.HEAP_BUDGET, profilesNewestRows)) {
       encodeRows(
           (block, firstPosition) -> {
             validated.addBlock(block);
@@ -64,9 +69,22 @@ final class LoadInput implements AutoCloseable {
     }
     if (mayTie != null) {
       spool.readBlocks((block, _, firstPosition) -> tiedRows.addRows(block, firstPosition, mayTie));
-      tiedRows.findTies();
+      tiedRows.findTies(profilesNewestRows);
+      if (profilesNewestRows && tiedRows.hasSupersededRows()) {
+        profiles = profileNewestRows();
+      }
     }
     return validated;
+  }
+
+  private ColumnProfiles profileNewestRows() {
+    ColumnProfiles newest = new ColumnProfiles(source.definition());
+    spool.readBlocks(
+        (block, _, firstPosition) -> {
+          RowBlockWriter remaining = tiedRows.selectNewestRows(block, firstPosition);
+          newest.addBlock(remaining.getBuffer(), remaining.size());
+        });
+    return newest;
   }
 
   /** Passes on each block without the {@link TiedRows}, and its row count, on several threads. */

@@ -28,13 +28,16 @@ final class TieFilter implements AutoCloseable {
   private static final int PARTITION_BITS = 8;
 
   private final Semaphore budget;
+  private final boolean ignoresEventTimes;
   private final AtomicInteger rowCount = new AtomicInteger();
   private volatile boolean exceedsBudget;
   private final List<LongStream.Builder> partitions =
       Stream.generate(LongStream::builder).limit(1 << PARTITION_BITS).toList();
 
-  TieFilter(Semaphore budget) {
+  /** With {@code ignoresEventTimes}, all rows of a repeated key are candidates. */
+  TieFilter(Semaphore budget, boolean ignoresEventTimes) {
     this.budget = budget;
+    this.ignoresEventTimes = ignoresEventTimes;
   }
 
   /** Thread-safe. */
@@ -95,8 +98,9 @@ final class TieFilter implements AutoCloseable {
     budget.release(rowCount.getAndSet(0));
   }
 
-  private static long computeHash(RowBlockReader row) {
-    long eventTimeMicros = RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
+  private long computeHash(RowBlockReader row) {
+    long eventTimeMicros =
+        ignoresEventTimes ? 0 : RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
     return KeyHash.computeInt64(row.computeKeyHash() ^ eventTimeMicros);
   }
 }

@@ -9,9 +9,6 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.ingest.file.DuckDatabase;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -26,13 +23,11 @@ import org.duckdb.DuckDBConnection;
  * a bit per row.
  */
 final class TiedRows {
-  private static final int PAGE_BITS = 16;
-
   private final DuckDatabase database;
   private final long loadTimeMicros;
   private final GroupingKeys groupingKeys;
-  private final Map<Long, BitSet> positionsByPage = new HashMap<>();
-  private long rowCount;
+  private final PositionSet tiedPositions = new PositionSet();
+  private final PositionSet olderPositions = new PositionSet();
 
   TiedRows(DuckDatabase database, SourceDefinition source, long loadTimeMicros) {
     groupingKeys = new GroupingKeys(source);
@@ -71,8 +66,12 @@ final class TiedRows {
     }
   }
 
-  /** Must be called once, after the last {@link #addRows}. */
-  void findTies() {
+  /**
+   * Must be called once, after the last {@link #addRows}.
+   *
+   * @param findsOlderRows whether to find also the rows whose key has a later event time
+   */
+  void findTies(boolean findsOlderRows) {
     database.executeStatement(
         """
         CREATE VIEW row_ranks AS
@@ -83,7 +82,15 @@ final class TiedRows {
     try {
       database.runQuery(
           "SELECT position FROM row_ranks JOIN last_rows USING (key, event) WHERE rank < last_rank",
-          row -> addPosition(row.getLong(1)));
+          row -> tiedPositions.add(row.getLong(1)));
+      if (findsOlderRows) {
+        database.runQuery(
+            """
+            SELECT position FROM row_times
+            JOIN (SELECT key, max(event) AS last_event FROM row_times GROUP BY key) USING (key)
+            WHERE event < last_event""",
+            row -> olderPositions.add(row.getLong(1)));
+      }
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
     }
@@ -91,27 +98,29 @@ final class TiedRows {
   }
 
   long getRowCount() {
-    return rowCount;
+    return tiedPositions.size();
   }
 
-  /** Returns the rows of {@code block} that lose to no other row. Thread-safe. */
+  /** Returns whether {@link #selectNewestRows} omits any row. */
+  boolean hasSupersededRows() {
+    return tiedPositions.size() + olderPositions.size() > 0;
+  }
+
+  /** Returns the rows of {@code block} that lose no tie. Thread-safe. */
   RowBlockWriter removeTiedRows(byte[] block, long firstPosition) {
-    return RowTies.removeRows(new RowBlockReader(block), index -> isTied(firstPosition + index));
+    return RowTies.removeRows(
+        new RowBlockReader(block), index -> tiedPositions.contains(firstPosition + index));
   }
 
-  private void addPosition(long position) {
-    positionsByPage
-        .computeIfAbsent(position >>> PAGE_BITS, _ -> new BitSet())
-        .set(getPageOffset(position));
-    rowCount++;
-  }
-
-  private boolean isTied(long position) {
-    BitSet page = positionsByPage.get(position >>> PAGE_BITS);
-    return page != null && page.get(getPageOffset(position));
-  }
-
-  private static int getPageOffset(long position) {
-    return (int) position & ((1 << PAGE_BITS) - 1);
+  /**
+   * Returns the rows of {@code block} that are their key's newest. Requires that all rows of the
+   * repeated keys were added, and that {@link #findTies} has found the older ones. Thread-safe.
+   */
+  RowBlockWriter selectNewestRows(byte[] block, long firstPosition) {
+    return RowTies.removeRows(
+        new RowBlockReader(block),
+        index ->
+            tiedPositions.contains(firstPosition + index)
+                || olderPositions.contains(firstPosition + index));
   }
 }

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +85,24 @@ class ValueCheckTest extends LoadFixture {
     assertThat(target.replaces).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void replaceIsJudgedByTheNewestRowOfEachKey(int lastDay) throws IOException, SQLException {
+    String goodFile =
+        Files.move(Path.of(writeRows(2, "seconds", "'text'")), directory.resolve("good.parquet"))
+            .toString();
+    List<String> emptiedFiles = List.of(goodFile, writeRows(lastDay, "NULL::DOUBLE", "'text'"));
+    assertThatThrownBy(
+            () -> loadFiles(target, createRequest(emptiedFiles, LoadMode.REPLACE, null, false)))
+        .hasMessageContaining("only nulls in column seconds,");
+
+    List<String> repairedFiles = List.of(writeRows(1, "NULL::DOUBLE", "'text'"), goodFile);
+    LoadResult result =
+        loadFiles(target, createRequest(repairedFiles, LoadMode.REPLACE, 0.0, false));
+    assertThat(result.rowCount()).isEqualTo(2 * ROW_COUNT);
+    assertThat(result.columns().getFirst().loaded().rowCount()).isEqualTo(ROW_COUNT);
+  }
+
   @Test
   void nullFractionIsExact() throws SQLException {
     String file = writeRows(2, "if(id % 4 = 0, NULL, seconds)", "'text'");
@@ -111,7 +132,7 @@ class ValueCheckTest extends LoadFixture {
         loadFiles(
             target,
             createRequest(
-                writeRows(2, "seconds * 1000", "NULL::TEXT"), LoadMode.MERGE, null, true));
+                List.of(writeRows(2, "seconds * 1000", "NULL::TEXT")), LoadMode.MERGE, null, true));
 
     assertThat(result.warnings()).singleElement().asString().contains("times larger");
     assertThat(target.previews).singleElement().isInstanceOf(AdminRequest.BeginLoad.class);
@@ -136,21 +157,13 @@ class ValueCheckTest extends LoadFixture {
   }
 
   private LoadResult replaceRows(String file, @Nullable Double maxNullFraction, boolean dryRun) {
-    return loadFiles(target, createRequest(file, LoadMode.REPLACE, maxNullFraction, dryRun));
+    return loadFiles(
+        target, createRequest(List.of(file), LoadMode.REPLACE, maxNullFraction, dryRun));
   }
 
   private static LoadRequest createRequest(
-      String file, LoadMode mode, @Nullable Double maxNullFraction, boolean dryRun) {
+      List<String> files, LoadMode mode, @Nullable Double maxNullFraction, boolean dryRun) {
     return new LoadRequest(
-        List.of(file),
-        mode,
-        null,
-        null,
-        null,
-        null,
-        FileOptions.DEFAULT,
-        null,
-        maxNullFraction,
-        dryRun);
+        files, mode, null, null, null, null, FileOptions.DEFAULT, null, maxNullFraction, dryRun);
   }
 }
