@@ -26,6 +26,7 @@ One that begins afterwards passes with a warning, because going back further is 
 ## Mistakes
 
 - Clients counted only reads whose epoch had reached the promotion's. A node answers an unchanged route without waiting for a newer epoch, so the first reads after `--model` were left out, and a short watch ended as `UNREAD`.
+- The leader summed only the counts of running store processes. After a restart of the stores, a watch that had seen 40 missing values of 100, with a limit of 0.3, ended as `PASSED` on one later read. The leader now keeps each process's last sums.
 - In a rollback of several deployments, one final refusal ended the wait of another whose target was only behind.
 
 ## Measurements
@@ -42,5 +43,5 @@ On three registry and three store processes, 1,200 deployments were watched and 
 
 ## Open
 
-A store node that restarts loses its clients' counts. Clients could keep totals and the leader could deduplicate them by client, at the cost of one entry for each client and route in every poll.
+The counts of a store node are lost if it and the leader both restart. Clients could keep totals and the leader could deduplicate them by client, at the cost of one entry for each client and route in every poll.
 The history checker sees row statuses but not those of features, so it cannot tell that a watch should have fired. Scripted tests check the counts.

@@ -10,6 +10,7 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.protocol.admin.WatchStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The deployment eta moves from counts@1 to a manifest with a watch. Even keys have a null count.
@@ -160,6 +162,43 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   @Test
+  void countsSurviveTheRestartOfEveryStoreNode() {
+    promoteWithWatch(bad, 30, 0.4);
+    readKeys(bad, 100);
+    runForMillis(3000);
+    cluster.storeServers.forEach(store -> store.crash(false, 0));
+    runForMillis(15_000);
+
+    assertThat(readPresentKeyAndAwaitVerdict().finding()).startsWith("50 of 101 values");
+    assertRolledBack();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void countsOfAStoreNodeThatStaysDownAreKept(int storeNumber) {
+    promoteWithWatch(bad, 30, 0.4);
+    readKeys(bad, 100);
+    runForMillis(3000);
+    getStore(storeNumber).crash(false, CUT_NANOS);
+    runForMillis(15_000);
+
+    assertThat(readPresentKeyAndAwaitVerdict().finding()).startsWith("50 of 101 values");
+    assertRolledBack();
+  }
+
+  @Test
+  @ExpectedToFail(value = "watch-forgets-counts", withExceptions = AssertionError.class)
+  void countsSurviveTheRestartOfTheWholeCluster() {
+    promoteWithWatch(bad, 30, 0.4);
+    readKeys(bad, 100);
+    runForMillis(3000);
+    cluster.listServers().forEach(server -> server.crash(false, 0));
+    runForMillis(15_000);
+
+    assertThat(readPresentKeyAndAwaitVerdict().state()).isEqualTo(PromotionWatch.State.ROLLED_BACK);
+  }
+
+  @Test
   void gateRefusesTheRollbackUntilItsTargetIsMaintained() {
     callAdmin(
         new AdminRequest.PromoteDeployments(
@@ -289,6 +328,12 @@ class PromotionWatchTest extends SourceClusterFixture {
     FeatureReader reader = awaitResult(client.openReaderAsync("eta", manifest));
     awaitResult(reader.getVectorsAsync(createKeys(keyCount)));
     return reader;
+  }
+
+  private WatchStatus readPresentKeyAndAwaitVerdict() {
+    awaitResult(awaitResult(client.openReaderAsync("eta", bad)).getVectorAsync(Map.of("id", 1)));
+    runForMillis(20_000);
+    return getStatus().watch();
   }
 
   private static List<Map<String, Integer>> createKeys(int keyCount) {

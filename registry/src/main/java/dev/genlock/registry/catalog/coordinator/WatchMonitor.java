@@ -4,7 +4,6 @@ import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.protocol.control.MissingValueCounts;
-import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.catalog.machine.Operation;
@@ -23,8 +22,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Drives the watches of promotions. It holds nothing that a new leader would miss: the image has
- * each watch's state, and the store nodes have the counts.
+ * Drives the watches of promotions. A new leader finds each watch's state in the image, and the
+ * counts on the store nodes. It misses only those of store processes that have ended.
  */
 final class WatchMonitor {
   private static final long POLL_INTERVAL_NANOS = MissingValueCounts.REPORT_INTERVAL_NANOS;
@@ -37,6 +36,7 @@ final class WatchMonitor {
 
   private final LeaderServices services;
   private final Leader leader;
+  private final WatchCounts counts = new WatchCounts();
 
   /** The deployments with a running attempt, each with the epoch of its watch. */
   private final Set<Map.Entry<String, Long>> runningRollbacks = new HashSet<>();
@@ -69,15 +69,16 @@ final class WatchMonitor {
 
   private CompletableFuture<?> judgeWatches() {
     List<Deployment> deployments = listDeployments(PromotionWatch.State.WATCHING);
+    counts.retainWatches(deployments);
     if (deployments.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     CatalogEditor editor = leader.createEditor();
-    Map<RouteKey, MissingValueCounts> counts = new HashMap<>();
-    return collectCounts(counts)
+    return collectCounts()
         .thenCompose(
             isComplete ->
-                leader.runInBackground(() -> listVerdicts(editor, deployments, counts, isComplete)))
+                leader.runInBackground(
+                    () -> listVerdicts(editor, deployments, counts.computeTotals(), isComplete)))
         .thenCompose(
             verdicts ->
                 verdicts.isEmpty()
@@ -108,10 +109,8 @@ final class WatchMonitor {
     return verdicts;
   }
 
-  /**
-   * Sums the store nodes' counts into {@code totals}, and yields whether all live ones answered.
-   */
-  private CompletableFuture<Boolean> collectCounts(Map<RouteKey, MissingValueCounts> totals) {
+  /** Updates {@link #counts}, and yields whether all live store nodes answered. */
+  private CompletableFuture<Boolean> collectCounts() {
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();
     for (NodeInfo node : leader.host.getImage().nodes().values()) {
       CompletableFuture<Boolean> reply = new CompletableFuture<>();
@@ -120,14 +119,13 @@ final class WatchMonitor {
           node.id(),
           RegistryMessage.StatusRequest.MISSING_VALUES,
           status -> {
-            for (NodeStatus.RouteUse use :
-                status == null ? List.<NodeStatus.RouteUse>of() : status.routes()) {
-              totals.merge(
-                  new RouteKey(use.deployment(), use.manifestId()),
-                  Objects.requireNonNull(use.missingValues()),
-                  MissingValueCounts::add);
+            // After a restart meanwhile, it is unknown which process has answered.
+            NodeInfo current = leader.host.getImage().nodes().get(node.id());
+            boolean isSameProcess = current != null && current.incarnation() == node.incarnation();
+            if (status != null && isSameProcess) {
+              counts.putCounts(node, status.routes());
             }
-            leader.resume(reply, status != null || !node.live());
+            leader.resume(reply, isSameProcess && (status != null || !node.live()));
           });
     }
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))

@@ -1,0 +1,57 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.MissingValueCounts;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.serving.RouteKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The last counts that each store process has reported for the running watches. A process holds its
+ * sums only in memory, so they are kept here after it has ended.
+ */
+final class WatchCounts {
+  private record Origin(String nodeId, long incarnation, RouteKey route) {}
+
+  private final Map<Origin, MissingValueCounts> countsByOrigin = new HashMap<>();
+
+  /** {@code uses} has the sums since the start of the process {@code node}. */
+  void putCounts(NodeInfo node, List<NodeStatus.RouteUse> uses) {
+    for (NodeStatus.RouteUse use : uses) {
+      countsByOrigin.put(
+          new Origin(
+              node.id(), node.incarnation(), new RouteKey(use.deployment(), use.manifestId())),
+          Objects.requireNonNull(use.missingValues()));
+    }
+  }
+
+  /** Removes the counts of every watch other than those of {@code deployments}. */
+  void retainWatches(List<Deployment> deployments) {
+    Set<Map.Entry<String, Long>> watches =
+        deployments.stream()
+            .map(
+                deployment ->
+                    Map.entry(
+                        deployment.name(), Objects.requireNonNull(deployment.watch()).epoch()))
+            .collect(Collectors.toSet());
+    countsByOrigin
+        .entrySet()
+        .removeIf(
+            entry ->
+                !watches.contains(
+                    Map.entry(entry.getKey().route.deployment(), entry.getValue().watchEpoch())));
+  }
+
+  Map<RouteKey, MissingValueCounts> computeTotals() {
+    Map<RouteKey, MissingValueCounts> totals = new HashMap<>();
+    countsByOrigin.forEach(
+        (origin, counts) -> totals.merge(origin.route, counts, MissingValueCounts::add));
+    return totals;
+  }
+}
