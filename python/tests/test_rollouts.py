@@ -127,9 +127,15 @@ def test_command_that_waits_for_its_watch_reports_the_rollback(client, cluster):
     arguments = ["--model=v2", "--watch=1m", "--max-missing-fraction=0", "--wait"]
     command = [COMMAND, "promote", f"watched={manifest.id}", f"--url={cluster.url}", *arguments]
 
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+    pipe = subprocess.PIPE
+    with subprocess.Popen([*command, "--json"], stdout=pipe, stderr=pipe, text=True) as process:
         while process.poll() is None:
             reader.get_vectors({})
         assert process.returncode == 1
+        assert json.load(process.stdout)["error"]["code"] == "CONFLICT"
         assert re.search(r"ROLLED_BACK: (\d+) of \1 values of watched:time", process.stderr.read())
     assert client.wait_for_watch("watched").state == "ROLLED_BACK"
+
+    command[command.index("--watch=1m")] = "--watch=1s"
+    reply = json.loads(subprocess.check_output([*command, "--json"]))
+    assert reply["deployments"][0]["watch"]["state"] == "UNREAD"

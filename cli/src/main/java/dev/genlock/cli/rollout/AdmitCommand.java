@@ -20,7 +20,7 @@ public final class AdmitCommand extends RolloutCommand {
   @Mixin private CoverageOption coverage;
 
   @Override
-  protected void execute() {
+  protected void execute() throws InterruptedException {
     runRollout(
         "/v1/admissions",
         new AdminRequest.Admit(resolveManifestIds(assignments), coverage.minCoverage),

@@ -105,7 +105,7 @@ public final class ManifestCommand {
     boolean force;
 
     @Override
-    protected void execute() {
+    protected void execute() throws InterruptedException {
       ObjectNode body = Output.MAPPER.createObjectNode().put("force", force);
       if (deployments != null) {
         body.putPOJO("deployments", deployments);

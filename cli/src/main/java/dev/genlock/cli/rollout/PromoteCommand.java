@@ -8,7 +8,6 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.admin.WatchStatus;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Promotes deployments to manifests, or routes to a view generation. */
 @Command(
@@ -88,46 +88,49 @@ public final class PromoteCommand extends RolloutCommand {
           "--watch and --max-missing-fraction need each other, and --wait needs both");
     }
     Duration duration = watch == null ? null : Durations.parse(watch);
-    RolloutReply reply;
     if (targets.size() == 1 && targets.getFirst().matches("[^=]*@[^=]*")) {
       if (model != null) {
         throw createUsageError("--model applies only to the form 'promote DEPLOYMENT=MANIFEST'");
       }
       GenerationName view = GenerationName.parse(targets.getFirst());
-      reply =
-          runRollout(
-              PATH,
-              new AdminRequest.PromoteView(
-                  view.name(),
-                  view.number(),
-                  deployments,
-                  coverage.minCoverage,
-                  duration,
-                  maxMissingFraction),
-              "promote " + view);
+      runRollout(
+          PATH,
+          new AdminRequest.PromoteView(
+              view.name(),
+              view.number(),
+              deployments,
+              coverage.minCoverage,
+              duration,
+              maxMissingFraction),
+          "promote " + view);
     } else if (deployments != null) {
       throw createUsageError("--deployment applies only to the form 'promote VIEW@N'");
     } else {
-      reply =
-          runRollout(
-              PATH,
-              new AdminRequest.PromoteDeployments(
-                  resolveManifestIds(targets),
-                  coverage.minCoverage,
-                  model,
-                  duration,
-                  maxMissingFraction),
-              "promote");
+      runRollout(
+          PATH,
+          new AdminRequest.PromoteDeployments(
+              resolveManifestIds(targets),
+              coverage.minCoverage,
+              model,
+              duration,
+              maxMissingFraction),
+          "promote");
     }
+  }
+
+  @Override
+  void awaitOutcome(JsonNode reply) throws InterruptedException {
     if (waitsForWatch && !dryRun) {
-      for (RolloutReply.Deployment deployment : reply.deployments()) {
-        waitForWatch(deployment.name(), reply.epoch());
+      for (JsonNode deployment : reply.path("deployments")) {
+        WatchStatus outcome =
+            waitForWatch(deployment.path("name").asString(), reply.path("epoch").asLong());
+        ((ObjectNode) deployment).putPOJO("watch", outcome);
       }
     }
   }
 
   /** Throws CONFLICT if the watch finds too many missing values, or another command ends it. */
-  private void waitForWatch(String deployment, long epoch) throws InterruptedException {
+  private WatchStatus waitForWatch(String deployment, long epoch) throws InterruptedException {
     WatchStatus outcome =
         findWatch(
             pollUntil(
@@ -149,6 +152,7 @@ public final class PromoteCommand extends RolloutCommand {
       throw new GenlockException(ErrorCode.CONFLICT, deployment + ": " + outcome.formatText());
     }
     output.printMessage(deployment + ": " + outcome.formatText());
+    return outcome;
   }
 
   private static @Nullable WatchStatus findWatch(JsonNode status, long epoch) {

@@ -46,7 +46,7 @@ public final class RollbackCommand extends RolloutCommand {
   private @Nullable String reason;
 
   @Override
-  protected void execute() {
+  protected void execute() throws InterruptedException {
     if (deployments == null && epoch == null) {
       throw createUsageError("name a DEPLOYMENT, or a promotion with --epoch");
     }

@@ -32,7 +32,8 @@ abstract class RolloutCommand extends ChangeCommand {
       description = "How long to wait for a source generation that is behind. Default: 20s.")
   private @Nullable String timeout;
 
-  final RolloutReply runRollout(String path, Object request, String description) {
+  final void runRollout(String path, Object request, String description)
+      throws InterruptedException {
     Object body = request;
     if (!unregisteredManifests.isEmpty()) {
       body =
@@ -51,9 +52,15 @@ abstract class RolloutCommand extends ChangeCommand {
       notice.interrupt();
     }
     RolloutReply routes = Output.MAPPER.treeToValue(reply, RolloutReply.class);
-    output.printResult(reply, () -> formatRoutes(description, routes));
-    return routes;
+    output.printText(formatRoutes(description, routes));
+    awaitOutcome(reply);
+    if (output.isJson()) {
+      output.printResult(reply, () -> "");
+    }
   }
+
+  /** May wait for a later outcome, and put it into {@code reply}. */
+  void awaitOutcome(JsonNode reply) throws InterruptedException {}
 
   /** Prints what a slow command is waiting for, which a dry run without a wait finds out. */
   private Thread startWaitNotice(String path, Object body, Duration waitTimeout) {
