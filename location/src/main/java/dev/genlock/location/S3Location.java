@@ -6,6 +6,7 @@ import dev.genlock.location.FileEntry.Kind;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -90,6 +91,11 @@ public record S3Location(String bucket, String key) implements DataLocation {
         }
       } catch (NoSuchFileException e) {
         // The name may still be that of a directory.
+      } catch (AccessDeniedException e) {
+        // S3 also answers so for a missing key, if the credentials may list only some prefixes.
+        if (findFirstObject() == null && hasObject()) {
+          throw e;
+        }
       }
     }
     S3Object first = findFirstObject();
@@ -101,6 +107,13 @@ public record S3Location(String bucket, String key) implements DataLocation {
 
   HeadObjectResponse readHead() throws IOException {
     return call(client -> client.headObject(request -> request.bucket(bucket).key(key)));
+  }
+
+  private boolean hasObject() throws IOException {
+    return call(client -> client.listObjectsV2(startListing().prefix(key).maxKeys(1).build()))
+        .contents()
+        .stream()
+        .anyMatch(object -> object.key().equals(key));
   }
 
   private @Nullable S3Object findFirstObject() throws IOException {
