@@ -35,3 +35,21 @@ the registry's loop. Installing it is one log entry, applied on the loop of a cl
 
 `BackupFaultsEndToEndTest` kills a store node and the registry leader during a backup and during a restore, and all nodes during an earlier attempt. It found no
 defect: the client's retries and the scan's restart on a new primary were enough.
+
+## A file for each shard, and reuse
+
+**Problem.** One thread hashed and wrote each source, and every backup copied all rows.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is unchanged | The registry's progress lags the shards, so it could skip a written source. Comparing checksums is safe, but still scans every row. | The first page of a scan names the term, the data version and the table's change count. A failover therefore costs a full copy of its shards. |
+| Sharing files | A pool of shared files saves space in S3, but needs garbage collection, and makes it hard to say when an erased row is gone. | Hard links, or copies by the server. Each backup is complete by itself. |
+| A new cluster at the old address | | Refused. Its empty backups would displace the good ones. |
+
+With 10M rows and 3 stores on 12 quiet cores, in three alternating runs of `DataVersionBenchmark`, a backup fell from 10.6 to 12.8 s at 79ae4caa to 4.1 to 4.5 s. That is before the class archive. **The target of 3 s is missed.**
+The first 2.3 s use only two cores, for the start of the JVM, picocli, Netty and Jackson. An archive that is trained on a real command should remove part of that; it was not tried.
+On an overloaded machine, a backup of 10M rows took 8.9 s, and the next, which reused every file, 4.2 s.
+
+**The restore's target of 6 s is missed by far.** The command now verifies and sends its files in parallel, but the stores limit it. On an overloaded machine it took 32 and 35 s, and one store's loop 18.7 s of CPU:
+4.9 s to apply rows, 2.3 s to build entries, and 1.7 s for checkpoints. Restored rows take the path of streamed writes, in entries of 256 KiB, and are written to the log and again to a checkpoint.
+They need the path of a replace load, whose rows go straight to row files.

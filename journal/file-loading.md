@@ -5,7 +5,36 @@
 No row may be written before all are valid, memory must stay bounded, nothing may be misread
 silently, and Parquet must load at 500,000 rows/s.
 
+## One pass
+
+This replaces the two passes below. Validated blocks go to unnamed temporary files, one for each thread, and the write phase only reads them back. Ties are found in those files too.
+A Parquet column that needs no conversion reaches `RowWriter` through a `VectorCursor`. Keys, times and all other values take the path of CSV and JSON, so every check and message exists once.
+
+CPU time of the command for a replace of 10M rows with ten columns, one of them a string, on 11 cores that other jobs also used:
+
+| Version | User and system time, s |
+|---|---|
+| Two passes | 56.4, one run |
+| One pass, cursors, and a hash table instead of a sort for ties | 40.8, 37.0 |
+| Also no hash of a queue key for each row in the client, and with the value checks | 35.9, one run. The client's loop fell from 5.8 to 4.5 s. |
+
+The three changes of the second row were not measured apart. The class archive saves another 0.7 to 0.9 s of wall time: a load of one row took 3.8 and 3.3 s without it, and 3.1 and 2.4 s with it.
+
+What is left, from one profile, in seconds of CPU:
+
+| Part | Seconds | What stands in the way |
+|---|---|---|
+| JIT compilation | 6.1 | Each command starts a JVM. Loading several sources in one command shares it. |
+| Copying values from vectors | 5.4 | The driver checks each access, and makes one JNI call for each string (2.0). Its vectors' memory is not public. |
+| The client's loop | 4.5 | It is serial: it splits rows by shard, and copies each row three more times on the way to the socket. |
+| Statistics, tie hashes and the temporary files | 2.7 | |
+| DuckDB's decoding, on the reading threads | 1.6 | |
+
+On quiet cores the stores get their first row after about 3.7 s. Writing cannot overlap validation, because a replace begins with its as-of time and its size, which only the last row settles.
+A file with a list, bytes or a decimal still goes through JDBC, since the driver's vectors lack lists and blobs.
+
 ## Two passes
+
 
 Spooling encoded rows to a temporary file would parse once, but needs several GB in a directory that
 may be memory-backed. The files are read twice instead, and the passes are compared by a checksum.
