@@ -25,10 +25,11 @@ import java.util.stream.Stream;
  * nodes. It uses only the command line, so it measures any release. Backups verify every row.
  *
  * <p>Arguments: the {@code genlock} command, a new directory, the row count, the number of replace
- * loads, which is at least 2, and any further options of {@code cluster up}. {@code
- * -DskipRestore=true} omits the last step.
+ * loads, which is at least 2, and any further options of {@code cluster up}. {@code -Dshort=true}
+ * omits the restore, and the backup and disk sizes before the rollback.
  */
 public final class DataVersionBenchmark {
+  private static final boolean IS_SHORT = Boolean.getBoolean("short");
   private static final int COLUMN_COUNT = 8;
   private static final int SHARD_COUNT = 12;
   private static final List<String> STORES = List.of("store-1", "store-2", "store-3");
@@ -70,11 +71,13 @@ public final class DataVersionBenchmark {
     for (int version = 1; version <= loadCount; version++) {
       Path file = writeSnapshot(version);
       timeStep("replace " + version, () -> runCommand("load", "s@1", file, "--mode", "replace"));
-      if (version == 1 || version == loadCount) {
+      if (!IS_SHORT && (version == 1 || version == loadCount)) {
         printSettledDiskSize();
       }
     }
-    verifyRows(loadCount);
+    if (!IS_SHORT) {
+      verifyRows(loadCount);
+    }
     timeStep("rollback", () -> runCommand("source", "rollback", "s@1"));
     printSettledDiskSize();
     killNodes(STORES);
@@ -83,7 +86,7 @@ public final class DataVersionBenchmark {
     deleteTree(cluster.resolve("store-3"));
     timeStart("rebuild");
     Path backup = verifyRows(loadCount - 1);
-    if (Boolean.getBoolean("skipRestore")) {
+    if (IS_SHORT) {
       return;
     }
 
@@ -189,7 +192,7 @@ public final class DataVersionBenchmark {
     for (String nodeId : nodeIds) {
       findProcess(nodeId).destroyForcibly();
     }
-    Thread.sleep(5000);
+    Thread.sleep(3000);
   }
 
   /** Prints the size of one store's directory once it has not changed for 3 s, or after 30 s. */
