@@ -1,6 +1,6 @@
 # Data versions as files
 
-This replaces the scratch files of [archives-and-purges](archives-and-purges.md).
+This replaces the scratch files of [archives-and-purges](archives-and-purges.md). [staged-files](staged-files.md) later moved a load's rows out of the log.
 
 ## The problem
 
