@@ -45,6 +45,26 @@ CPU seconds of three stores for 10M rows, single runs on 11 shared CPUs at a loa
 ZGC allocates its initial heap, a 64th of the machine's memory, before the first class loads. That had passed for the cost of picocli.
 Three changes were measured only together with the rest: the warm-up that overlaps copies and does not delay a cold recovery, merges that use spare CPU time, and snapshots from files.
 
+## Where the time goes
+
+[storage](../docs/storage.md#measurements) has the times on 12 idle cores, beside 79ae4caa. They include the loader that reads its files once, and the parallel backup. Only the restart is near its target.
+The phases come from the busy cores in each quarter of a second, and from the logs. The limits are those of one disk at 1.07 GB/s written and 2.1 GB/s read, for three replicas.
+
+| Step | Time | Limit | Phases |
+|---|---|---|---|
+| Second replace | 10.3 s | 3 s | 2.5 s on two or three cores while the command starts; 1.2 s on nine cores, probably its validation; 5.5 s on eight cores; about 1 s on two or three. The stores take 41 to 43 s of CPU. |
+| Rollback | 8.1 s | 3 s | 1.3 s on two cores; 6 s on four to eight; 0.7 s on one or two. The stores take 32 to 38 s of CPU, and 4 to 10 s of the cores' time is spent waiting for the disk. |
+| Restart | 6.3 s | 1.5 s | 0.9 s until the launcher's JVMs run; 1.3 s to open the disk; 3.2 to 3.6 s on all 12 cores to load the rows beside the JIT compilers; 0.4 s to recover the shards. |
+| Rebuild | 8.7 s | 1 s | 2 s until the node joins; about 5 s of copying on five to seven cores; 1 s to end. The copy's rate starts at 125 KB/s and at most doubles every 100 ms. |
+
+What stands in the way:
+
+- A replace or rollback costs 3.4 to 4.3 µs of store CPU per row, which alone fills 12 cores for 3 to 3.6 s. In profiles on a busy machine, the shard loops had 40 to 55% of it, and over half of theirs was the primary's:
+  comparing each row with the staged table, and counting deleted rows. The optimizing compiler took a fifth in each of a process's first two loads, and the node loop's copies a sixth.
+- A shard has one uncommitted entry of 512 KiB, which waits for two syncs in a row. That probably explains the idle cores, but was not measured.
+- Every command and node spends 1 to 2.5 s on starting a JVM.
+- Nothing above 10M rows was run, nor a load beside reads, nor a start from a cold page cache.
+
 ## 600 sources
 
 One command replaced 600 sources of 10,000 rows in 56 s, with 175 s of store CPU, at a load average of 52. Each source thus costs about 0.1 s per node, whatever its size.
