@@ -30,7 +30,7 @@ Leases carry the pairs, so they create no epoch. Loads and declarations do start
 ## The checker
 
 Checking a sum against concurrent writes is a subset problem. The scenario's views instead list the window's events with `last_n`. The oracle recomputes ten other features from that list, and each event is checked like a row.
-A third of the simulator's seeds run it. Backups are not simulated; `AggregateEndToEndTest` covers them.
+A third of the simulator's seeds run it. `EventCrossingTest` and `AggregateEndToEndTest` cover backups.
 
 ## Wrong answers found by review, before release
 

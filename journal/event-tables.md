@@ -68,12 +68,7 @@ That machine was not profiled, so the cause is reasoned, from these figures and 
 - Three groupings make 100,000 events 300,000 rows. With the plain rows, a store that holds every shard applies 362,500 a second, at 1 to 4 µs each, on one loop when it has two cores. That alone about fills the loop.
 - Commits then take longer, so the busy zones and restaurants are nearly always pending. Most vectors go to the primaries as well, whose protocol loops hold and answer them, which delays commits further.
 
-What to try next, in this order:
-
-1. Measure with one grouping, and with 30,000 events/s, to find which of the two sets the limit.
-2. Keep event tables out of the caches of a small cluster, which halves the rows that a node applies.
-3. Answer held reads on the read loops.
-4. Apply all events of one key in an entry with one rewrite of its chunk. Add aggregates to the warm-up of the compiler.
+[Events under load](event-capacity.md) continues from here.
 
 ## Tests
 

@@ -91,7 +91,7 @@ a kill, and a pause failed 20% of the reads. That is one run; five others were u
 | After | 1.06 | 1.07 | 32 |
 
 **That rule was reverted.** The hot keys of the ordinary workload met it too. On a quiet machine, `dense.yaml` at 250,000 vectors/s had a write p99 of 95 to 101 ms with it (three runs), and 49 and 37 ms
-without it (two runs, the second with the longer hedge delay). Its gain had no quiet measurement. The hot written row is therefore unsolved. Untried: times for the entries that write such a row, and not for the whole shard.
+without it (two runs, the second with the longer hedge delay). Its gain had no quiet measurement. [Events under load](event-capacity.md) replaced it by a rule that measures which part of the reads an entry affects.
 
 The threshold for a stall and for a promise was first 20 ms, which is inside the tail of ordinary commits under load. It is now 60 ms, as a precaution: write p99 on 6 stores had risen from 27 to 55 ms over a range of changes that included this one.
 
