@@ -78,16 +78,16 @@ final class VisibilityPlanner {
       return;
     }
     readSamples.compareEntry(log.collectPendingKeys());
-    long noticeNanos = estimateNoticeNanos();
-    // A round has room for the usual variation, and a postponement covers the rest.
-    long decisionNanos = isRelayed() ? replicationDurations.getMedianNanos() : replicationNanos;
-    if (readSamples.hasHotRows()) {
-      // The decision and its notices get equal parts of any spare time.
-      long marginNanos = Math.max(0, MIN_HOT_LEAD_NANOS - decisionNanos - noticeNanos) / 2;
+    boolean hasHotRows = readSamples.hasHotRows();
+    if (hasHotRows
+        || (streams.getAll().size() >= settings.minPeerCount()
+            && replicationNanos >= settings.minReplicationNanos())) {
+      // A round has room for the usual variation, and a postponement covers the rest.
+      long decisionNanos = isRelayed() ? replicationDurations.getMedianNanos() : replicationNanos;
+      long noticeNanos = estimateNoticeNanos();
+      long marginNanos =
+          hasHotRows ? Math.max(0, MIN_HOT_LEAD_NANOS - decisionNanos - noticeNanos) / 2 : 0;
       tryPostpone(decisionNanos + marginNanos, noticeNanos + marginNanos);
-    } else if (streams.getAll().size() >= settings.minPeerCount()
-        && replicationNanos >= settings.minReplicationNanos()) {
-      tryPostpone(decisionNanos, noticeNanos);
     }
   }
 
