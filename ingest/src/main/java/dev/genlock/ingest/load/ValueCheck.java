@@ -34,8 +34,14 @@ final class ValueCheck {
             ? loaded.keySet().stream().filter(loadedColumns::lacksValues).toList()
             : List.of();
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
-    Map<String, Profile> served = profileServedRows(target, emptyNames, result.warnings);
-    checkEmptiedColumns(emptyNames, served);
+    Map<String, Profile> stored = profileGeneration(target, target.getSource(), emptyNames);
+    checkEmptiedColumns(emptyNames, stored);
+    Map<String, Profile> fed =
+        stored.isEmpty() || !emptyNames.isEmpty()
+            ? profileFedRows(target, emptyNames, result.warnings)
+            : Map.of();
+    checkEmptiedColumns(emptyNames, fed);
+    Map<String, Profile> served = stored.isEmpty() ? fed : stored;
     loaded.forEach((name, profile) -> compareColumn(name, profile, served.get(name), result));
     return result;
   }
@@ -71,30 +77,27 @@ final class ValueCheck {
     }
   }
 
-  /**
-   * Profiles the source generation, or if that is empty the newest older one that the load writes
-   * to as well. Only a whole scan shows that a column of {@code emptyNames} has no served value
-   * either.
-   */
-  private static Map<String, Profile> profileServedRows(
+  /** Profiles the newest older generation that the load writes to as well, if there is one. */
+  private static Map<String, Profile> profileFedRows(
       LoadTarget target, List<String> emptyNames, List<String> warnings) {
-    ColumnProfiles served = profileGeneration(target, target.getSource(), emptyNames);
-    if (served.getRowCount() == 0) {
-      try {
-        SourceGeneration fed = target.findFedSource();
-        served = fed == null ? served : profileGeneration(target, fed, emptyNames);
-      } catch (GenlockException e) {
-        if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
-          throw e;
-        }
-        warnings.add(
-            "the values are not compared with those of the older generation: " + e.getMessage());
+    try {
+      SourceGeneration fed = target.findFedSource();
+      return fed == null ? Map.of() : profileGeneration(target, fed, emptyNames);
+    } catch (GenlockException e) {
+      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+        throw e;
       }
+      warnings.add(
+          "the values are not compared with those of the older generation: " + e.getMessage());
+      return Map.of();
     }
-    return served.getRowCount() == 0 ? Map.of() : served.getProfiles();
   }
 
-  private static ColumnProfiles profileGeneration(
+  /**
+   * Returns no profiles if {@code source} is empty. Only a whole scan shows that a column of {@code
+   * emptyNames} has no served value either.
+   */
+  private static Map<String, Profile> profileGeneration(
       LoadTarget target, SourceGeneration source, List<String> emptyNames) {
     ColumnProfiles profiles = new ColumnProfiles(source.definition());
     target.scanRows(
@@ -104,7 +107,7 @@ final class ValueCheck {
           return profiles.getRowCount() < SAMPLE_ROW_COUNT
               || emptyNames.stream().anyMatch(profiles::lacksValues);
         });
-    return profiles;
+    return profiles.getRowCount() == 0 ? Map.of() : profiles.getProfiles();
   }
 
   private static void compareColumn(

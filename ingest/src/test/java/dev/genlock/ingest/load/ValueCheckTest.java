@@ -123,6 +123,11 @@ class ValueCheckTest extends LoadFixture {
 
     assertThatThrownBy(() -> replaceRows(file, null, false))
         .hasMessageContaining("only nulls in column seconds,");
+
+    loadFiles(target, file);
+    assertThatThrownBy(() -> replaceRows(file, null, false))
+        .as("with rows that are only in the newer generation")
+        .hasMessageContaining("only nulls in column seconds,");
   }
 
   @Test
