@@ -23,7 +23,13 @@ MUTATIONS = [
     ),
     Mutation(
         "cell-refusal",
-        [("ShardState", "heldSources.contains(source.getId()) ? backfillEpoch : 0", "backfillEpoch")],
+        [
+            (
+                "ShardState",
+                "heldSources.contains(source.getId()) ? backfillEpoch : 0",
+                "backfillEpoch",
+            )
+        ],
     ),
     Mutation(
         "cell-page-index",
@@ -38,6 +44,8 @@ MUTATIONS = [
                 "true",
             )
         ],
+        "store",
+        "SnapshotDonorTest",
     ),
     Mutation(
         "delayed-erasure",

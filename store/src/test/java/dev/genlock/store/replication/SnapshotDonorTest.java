@@ -12,6 +12,7 @@ import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.replication.PeerMessage.SnapshotRequest;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,18 @@ class SnapshotDonorTest {
 
     assertThat(fixture.listSent(CACHE_ID, SnapshotChunk.class)).hasSize(1);
     assertThat(listEndedIds()).containsExactly(7L);
+  }
+
+  @Test
+  void replicaThatLacksARequestedSourceServesNoSnapshot() {
+    startReplica("b");
+    SourceSet oneSource = SourceSet.of(IntStream.of(1));
+    fixture.replica.getState().setSources(SourceSet.ALL, oneSource);
+    requestChunk(7, 0);
+    fixture.deliverMessage(CACHE_ID, new SnapshotRequest(SHARD_ID, 1, 8, 0, oneSource));
+
+    assertThat(listEndedIds()).containsExactly(7L);
+    assertThat(fixture.listSent(CACHE_ID, SnapshotChunk.class)).hasSize(1);
   }
 
   @Test
