@@ -48,6 +48,7 @@ class HistoryEndToEndTest {
         ClusterOptions.DEFAULT
             .withFreeBasePort()
             .withRegistryNodeCount(1)
+            .withStoreNodeCount(HistoryScenario.CACHE_MODE.equals("delayed") ? 6 : 3)
             .withHistoryLocation(location);
     try (TestCluster cluster = new TestCluster(options);
         HistoryScenario scenario = new HistoryScenario(cluster, SEED)) {

@@ -44,6 +44,9 @@ final class HistoryScenario implements AutoCloseable {
   /** Exceeds the error between the cluster times of two local processes. */
   private static final long CLOCK_MARGIN_MICROS = 20_000;
 
+  /** With {@code delayed}, each reshard makes the keyspaces delayed. */
+  static final String CACHE_MODE = System.getProperty("genlock.history.caches", "none");
+
   private static final String DEFINITIONS =
       """
    entities:
@@ -258,7 +261,8 @@ final class HistoryScenario implements AutoCloseable {
         "reshard",
         () -> {
           for (int keyspaceId = 1; keyspaceId <= 2; keyspaceId++) {
-            cluster.runWhenAvailable("keyspace", "pin", keyspaceId, "--shards", shardCount);
+            cluster.runWhenAvailable(
+                "keyspace", "pin", keyspaceId, "--shards", shardCount, "--caches", CACHE_MODE);
           }
           await()
               .atMost(Duration.ofMinutes(2))
