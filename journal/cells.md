@@ -55,11 +55,14 @@ No read was refused while the cells formed or during that promotion. No latency 
 |---|---|---|
 | While voters stood in outside their tier, a shard's only replica was in a cell, and reads without a deployment failed | Simulator seed 8 | Only nodes that hold every shard count as the reserve. |
 | With no replica left, the client took the voters' delay for overload | Seed 163 | [Fixed](bugs/voters-answer-delayed-reads-slowly.md). |
-| A write waited 9 s while the registry resharded delayed keyspaces one after the other | Seed 518, before cells were merged with later changes | Not changed. Each such reshard stops writes for about 4 s. |
+| A write waited 9 s while the registry resharded delayed keyspaces one after the other | Seed 518 of an earlier commit | Not changed. Each such reshard stops writes for about 4 s. |
 | Undecided entries went to every replica with each poll, past the forwarders | Reading the code | They have only their keys now, which still costs about a quarter of the bytes while a primary is late. |
 
 `genlock verify --delayed` ran with 12 stores, two cells, a fan-out of 2 and seven faults, among them the loss and the cut of a zone. It found no wrong answer in 618,920 calls, but **failed**: two reads timed out 37 s after the registry leader was killed.
 The load average was 60 to 100, reads of all deployments took up to 1.7 s in those seconds, and the registry had just failed a store without a fault. That resembles the [earlier failure](fault-test-of-delegates-and-delayed-replicas.md), and again suggests starvation without proving it.
+
+The same command ran once more after the last fixes, and passed with 604,872 calls. Its set-up, which the command does not check for availability, had about 680 failed reads while a build shared the cores.
+Most preceded the first delayed keyspace. When the others failed, refusals that involve no replica also took up to 1.6 s.
 
 ## What was not deleted
 
