@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +83,7 @@ final class SimulatedStoreServer implements Server {
   private ClusterImage savedImage = ClusterImage.EMPTY;
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
   private Supplier<@Nullable Lease> newestLease = () -> null;
+  private Supplier<OptionalLong> clusterTimeMicros = OptionalLong::empty;
   private Consumer<Runnable> announceStop = Runnable::run;
   private boolean hasStarted;
   private LongSupplier getTableBytes = () -> 0;
@@ -210,6 +212,12 @@ final class SimulatedStoreServer implements Server {
           if (process.isRunning()) {
             newestImage = node::getImage;
             newestLease = node::getLease;
+            clusterTimeMicros =
+                () ->
+                    process.isRunning() && node.getLease().epoch() > 0
+                        ? OptionalLong.of(
+                            node.getLease().getClusterTimeMicros(process.getNanoTime()))
+                        : OptionalLong.empty();
             setFrameBudget = node::setFrameBudget;
             announceStop =
                 onLeft ->
@@ -266,6 +274,11 @@ final class SimulatedStoreServer implements Server {
   /** Returns the lease of the newest process. */
   Lease getLease() {
     return Objects.requireNonNull(newestLease.get());
+  }
+
+  /** Returns the estimate of cluster time, if a process runs and has had a lease. */
+  OptionalLong findClusterTimeMicros() {
+    return clusterTimeMicros.get();
   }
 
   /** Returns the epoch of the newest process's image. */

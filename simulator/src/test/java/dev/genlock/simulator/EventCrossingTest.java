@@ -1,11 +1,13 @@
 package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.client.ReplaceLoad;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
@@ -14,6 +16,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureReply;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,9 +37,6 @@ class EventCrossingTest extends EventClusterFixture {
   private static final int CUSTOMER_COUNT = 6;
   private static final int SHOP_COUNT = 3;
   private static final long SECOND = 1_000_000;
-
-  /** Allows for the difference between the client's and a store's estimates of cluster time. */
-  private static final long CLOCK_MARGIN_MICROS = 50_000;
 
   private static final String VIEW =
       """
@@ -292,21 +292,35 @@ class EventCrossingTest extends EventClusterFixture {
     boolean isShop = random.nextBoolean();
     Object key = isShop ? drawShop() : (Object) (long) random.nextInt(CUSTOMER_COUNT);
     FeatureReader reader = isShop ? generation.byShop : generation.byCustomer;
-    long[] startMicros = new long[1];
+    List<Long> storeSeconds = new ArrayList<>();
     FeatureVector vector =
         retryUntilDone(
             () -> {
-              startMicros[0] = client.getClusterTimeMicros() - CLOCK_MARGIN_MICROS;
+              storeSeconds.clear();
+              storeSeconds.addAll(listStoreSeconds());
               return reader.getVectorAsync(Map.of(isShop ? "shop_id" : "id", key));
             });
-    long endMicros = client.getClusterTimeMicros() + CLOCK_MARGIN_MICROS;
+    storeSeconds.addAll(listStoreSeconds());
     assertThat(listValues(vector))
         .as("key %s", key)
         .isIn(
-            LongStream.rangeClosed(startMicros[0] / SECOND, endMicros / SECOND)
+            LongStream.rangeClosed(Collections.min(storeSeconds), Collections.max(storeSeconds))
                 .mapToObj(second -> computeValues(key, second, generation.windowSeconds))
                 .map(values -> hasHeads ? values.subList(0, 4) : values)
                 .toList());
+  }
+
+  /** Returns each running store's estimate of cluster time, by which it chooses its windows. */
+  private List<Long> listStoreSeconds() {
+    List<Long> seconds = new ArrayList<>();
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      for (long storeMicros : store.findClusterTimeMicros().stream().toArray()) {
+        assertThat(storeMicros)
+            .isCloseTo(client.getClusterTimeMicros(), within(TimeLimits.MAX_CLOCK_SKEW_MICROS));
+        seconds.add(storeMicros / SECOND);
+      }
+    }
+    return seconds;
   }
 
   private List<Object> computeValues(Object key, long readSecond, long windowSeconds) {
