@@ -1,0 +1,54 @@
+# Events under load
+
+## Problem
+
+`aggregates.yaml` writes 100,000 events/s to three groupings, which makes 300,000 rows/s on each of six stores with two cores. [It failed at every rate](event-tables.md#the-workload-misses-its-goal).
+
+A profile of three stores at 30,000 events/s showed two causes. The node loop spent 40% of its time applying events, at over 2 µs each, and 12% answering held reads. And the busy zones were in every entry, so a vector took 1.7 to 2.0 messages there, and 2.6 on six stores.
+
+## The limit
+
+The goal is 70% of about 1,200,000 dense vectors/s, so 140,000 on each store. The plain views and rows then take about 0.9 of its 2 cores, if a vector costs what it does in saturation.
+The other 1.1 cores must cover these, whose least costs are reasoned from cache misses that overlap at about 20 ns each:
+
+| Work on one store | Per second | Least cost, µs | Least cores |
+|---|---|---|---|
+| Applying an event: a slot, and a record of 5 to 11 cache lines read and written | 300,000 | 0.4 | 0.12 |
+| Validating and merging it on its primary | 50,000 | 0.6 | 0.03 |
+| Scanning a customer's 20 events | 140,000 | 0.7 | 0.10 |
+| Reading a restaurant's or a zone's summary | 280,000 | 0.3 | 0.08 |
+
+So the goal allows about three times the limit.
+
+## Changes
+
+Each figure is the median CPU time per key of `EventTableBenchmark`, with a store's JVM options. Both versions ran in one thread, in alternating slices of 4,096 operations, because separate runs on the shared machine differed by a factor of two. Only figures in one cell are comparable.
+
+| Change | Gain by itself, in µs |
+|---|---|
+| Visibility times for entries with hot rows | Messages per vector at 30,000 events/s on three stores: 1.69 to 1.04 |
+| An entry's events are applied by key | Write to one key: 2.30 to 0.99. To one of 3,000, which rarely repeat in an entry: 5.99 to 6.25. |
+| A summary caches its rows | Read of one key: 1.27 to 0.18. Of one of 3,000: 3.24 to 0.96. |
+| A head of 16 events in the key's record | Write to one of 3,000 keys, with the second change: 6.24 to 3.16. The first read after a write must add the head, which makes it about half as slow again. |
+| A head is sealed without encoding it again, and a record is loaded once | 2.34 to 1.91 |
+| A tile's events are added to the summary as one state | 1.78 to 1.62; for one key 0.93 to 0.83 |
+| Scanning in columns: inputs go to arrays, which each function adds in one loop | Removed. 60 events: 4.38 to 3.81. 15 events: 2.32 to 2.30. 2 events: 1.00 to 1.21. |
+
+The wrong guess about scans was that virtual calls dominate. The profile is flat: decoding takes 30%, and producing 12 results takes as long as 15 events.
+The first head sealed its events from the newest to the oldest, so a head that spanned two tiles updated every suffix for each older event.
+
+### Hot rows
+
+[An earlier rule](scheduled-visibility.md#attempts) gave a shard times whenever readers queried three entries in a row. The dense workload met it too, and its writes became slower.
+The primary now compares each entry with every 61st key that it has read, and schedules while over an eighth of 128 samples conflict. By calculation the dense workload has 2 to 4%, and the zones here over 60%.
+The time is at least 20 ms ahead, because reads are held while it lies in the clock's interval and while the entry is applied. Longer entries also repeat more keys.
+
+### Options that were not built
+
+| Option | Why not |
+|---|---|
+| The newest chunk on the Java heap, changed in place | 2 KB for each large key would escape the limit on table memory. |
+| Summaries off the heap | With heads, only one write in 16 touches them, and a cached row touches four objects. |
+| Heads for lists, distinct counts and percentiles | A read would have to merge counts by value without changing the summary. |
+| No caches of event tables | It halves the applied rows, but every keyspace of the workload has events, so each vector would take two or three messages. |
+| Answering without waiting for a pending event | A read could see an event that a later read on another replica lacks. |
