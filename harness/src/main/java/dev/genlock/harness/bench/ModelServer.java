@@ -22,12 +22,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client instance, acting as a model server: it reads each of its deployments under the active
  * manifest, and swaps readers after a promotion or rollback. A read that is refused because its
  * manifest is revoked is repeated under the active one. Used only on its loop.
+ *
+ * <p>The first run of a lambda expression stalls the loop for milliseconds, which a server that has
+ * swapped models before would not see. A swap therefore runs none that the start has not run.
  */
 final class ModelServer implements Target.ReadClient {
   /** A model server loads models off its serving threads, and at a lower priority. */
@@ -47,6 +51,7 @@ final class ModelServer implements Target.ReadClient {
   private final Workload workload;
   private final GenlockClient client;
   private final EventLoop loop;
+  private final Executor loopExecutor;
   private final ManifestCache manifests;
   private final EventLog events;
   private final IntObjectMap<Model> modelsByDeployment = new IntObjectHashMap<>();
@@ -56,6 +61,7 @@ final class ModelServer implements Target.ReadClient {
     final FeatureReader reader;
     final ReaderKeys keys;
     final int[] generations;
+    final Runnable closeReader;
     final EventLog.ReaderTimes times;
 
     /** The swap that the first refusal has started. */
@@ -64,12 +70,14 @@ final class ModelServer implements Target.ReadClient {
     Model(FeatureReader reader, ReaderKeys keys, int[] generations, EventLog.ReaderTimes times) {
       this.times = times;
       this.reader = reader;
+      closeReader = reader::close;
       this.keys = keys;
       this.generations = generations;
     }
   }
 
-  private final class RepeatingCallback implements ReadCallback {
+  private final class RepeatingCallback
+      implements ReadCallback, BiConsumer<Void, @Nullable Throwable> {
     private final CheckedRead call;
     private final Model model;
 
@@ -95,9 +103,19 @@ final class ModelServer implements Target.ReadClient {
       if (error.getCode() == ErrorCode.MANIFEST_NOT_ADMITTED
           && activeId != null
           && !activeId.equals(model.reader.getManifest().id())) {
-        repeatUnderActiveManifest(call, model);
+        var _ = replaceModel(call.getDeployment(), model).whenComplete(this);
       } else {
         call.onFailure(error);
+      }
+    }
+
+    /** Repeats the call once the active manifest is open. */
+    @Override
+    public void accept(Void unused, @Nullable Throwable error) {
+      if (error == null) {
+        read(call);
+      } else {
+        call.recordFailure(error);
       }
     }
   }
@@ -113,6 +131,7 @@ final class ModelServer implements Target.ReadClient {
     this.workload = workload;
     this.client = client;
     this.loop = loop;
+    loopExecutor = loop::execute;
     this.manifests = manifests;
     this.events = events;
   }
@@ -132,7 +151,7 @@ final class ModelServer implements Target.ReadClient {
     return manifests
         .get(manifestId)
         .thenComposeAsync(manifest -> client.openReaderAsync(deployment.name(), manifest), executor)
-        .thenAcceptAsync(reader -> installReader(deployment, reader), loop::execute);
+        .thenAcceptAsync(reader -> installReader(deployment, reader), loopExecutor);
   }
 
   @Override
@@ -142,27 +161,17 @@ final class ModelServer implements Target.ReadClient {
     model.reader.read(model.keys.fillBatch(call), new RepeatingCallback(call, model));
   }
 
-  /** Opens the active manifest on the loop, because reads wait for it, and repeats {@code call}. */
-  private void repeatUnderActiveManifest(CheckedRead call, Model refused) {
-    WorkloadDeployment deployment = call.getDeployment();
+  /** Opens the active manifest on the loop, because reads wait for it. */
+  private CompletableFuture<Void> replaceModel(WorkloadDeployment deployment, Model refused) {
     if (modelsByDeployment.get(deployment.index()) != refused) {
-      read(call);
-      return;
+      return CompletableFuture.completedFuture(null);
     }
     if (refused.replacement == null || refused.replacement.isCompletedExceptionally()) {
       String activeId = Objects.requireNonNull(refused.reader.getActiveManifestId());
       activeManifestIds.put(deployment.index(), activeId);
-      refused.replacement = loadModel(deployment, activeId, loop::execute);
+      refused.replacement = loadModel(deployment, activeId, loopExecutor);
     }
-    var _ =
-        refused.replacement.whenComplete(
-            (_, error) -> {
-              if (error == null) {
-                read(call);
-              } else {
-                call.recordFailure(error);
-              }
-            });
+    return refused.replacement;
   }
 
   private void installReader(WorkloadDeployment deployment, FeatureReader reader) {
@@ -188,14 +197,15 @@ final class ModelServer implements Target.ReadClient {
     Model previous = modelsByDeployment.put(deployment.index(), model);
     if (previous != null) {
       previous.times.replacedNanos = model.times.openedNanos;
-      loop.schedule(spec.reads().toTimeout().toNanos(), previous.reader::close);
+      loop.schedule(spec.reads().toTimeout().toNanos(), previous.closeReader);
     }
+    Runnable follow = () -> followActive(deployment, reader);
     reader.addActiveManifestListener(
         id -> {
           if (!id.equals(manifest.id())) {
             events.recordNotice(clientIndex);
           }
-          loop.execute(() -> followActive(deployment, reader));
+          loop.execute(follow);
         });
     followActive(deployment, reader);
   }

@@ -39,6 +39,10 @@ public final class PoissonDriver {
   private final @Nullable Window[] windows;
   private final Runnable startDueCalls = this::startDueCalls;
   private final LatencyTable measuredReads = new LatencyTable();
+
+  /** Discarded. The warm-up must link and compile the code that records a read. */
+  private final LatencyTable warmupReads = new LatencyTable();
+
   private long nextNanos;
   private int windowIndex;
 
@@ -202,8 +206,9 @@ public final class PoissonDriver {
       long nowNanos = loop.getNanoTime();
       window.pendingCount--;
       window.statistics.recordSuccess(nowNanos - scheduledNanos);
-      if (timing != null && window != windows[0]) {
-        measuredReads.recordRead(
+      if (timing != null) {
+        LatencyTable table = window == windows[0] ? warmupReads : measuredReads;
+        table.recordRead(
             nowNanos - scheduledNanos, timing.getStartNanos() - scheduledNanos, timing);
       }
       return nowNanos;
