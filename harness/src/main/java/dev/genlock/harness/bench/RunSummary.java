@@ -40,6 +40,7 @@ public record RunSummary(
     @Nullable Double serverCpuMicrosPerVector,
     double clientCpuMicrosPerVector,
     Map<String, Long> failureCounts,
+    Map<String, Long> warmupFailureCounts,
     List<Window> windows,
     Writes writes,
     List<RunRecord.Event> events,
@@ -142,6 +143,7 @@ public record RunSummary(
         counters.serverCpuNanos() == 0 ? null : counters.serverCpuNanos() / 1e3 / divisor,
         counters.clientCpuNanos() / 1e3 / divisor,
         reads.getFailureCounts(),
+        run.readWindows().getFirst().getFailureCounts(),
         windows,
         new Writes(
             spec.writes().rowsPerSecond(),
@@ -163,13 +165,16 @@ public record RunSummary(
         detail == null ? null : detail.computeBreakdown(spec.reads().clientCount(), servers));
   }
 
-  /** Returns the windows' p99, the fence check and the breakdown. */
+  /** Returns the windows' p99, the failures, the fence check and the breakdown. */
   List<String> formatDetails() {
     List<String> lines = new ArrayList<>();
     lines.add(
         windows.stream()
             .map(window -> formatMillis(window.p99Millis).replace(" ms", ""))
             .collect(Collectors.joining(" ", "p99 of each window, ms: ", "")));
+    if (!failureCounts.isEmpty() || !warmupFailureCounts.isEmpty()) {
+      lines.add("failed reads: " + failureCounts + "; in the warm-up: " + warmupFailureCounts);
+    }
     if (lastRevokedAnswerSeconds != null) {
       lines.add(
           String.format(
