@@ -96,11 +96,11 @@ for an exponential 12 ms each time. The echo's servers were paused likewise. Thr
 Caches that were still joining after the short warm-up would explain the other two, but that was not checked.
 
 On 122 small machines (3b8a5621, 26,000 vectors/s, 100,000 rows/s, one run of 60 s), p99 was 15.9 ms and the echo's 18.9 ms. The stores with much stolen time had 16% of the slowest 1% of reads, and 63% of the echo's.
-The old client did not run there.
+On 1,000 machines at 250,000 vectors/s, p99 was 9.7 ms and the echo's 12.8 ms, and those shares were 29% and 82%. The old client ran on neither.
 
 ### What stands in the way
 
-In that run 54% of the slowest 1% belonged to client machines with much stolen time, for the echo too. A read at p99 started 4.4 ms late, spent 10.0 ms in the network and the sockets, and only 0.75 ms in earlier attempts.
+On 1,000 machines, 74% of the slowest 1% belonged to client machines with much stolen time. On 122, 54% did, for the echo too, and a read at p99 started 4.4 ms late, spent 10.0 ms in the network and the sockets, and only 0.75 ms in earlier attempts.
 With 1.018 messages per vector, few hedges of those reads can have won, so a shorter delay would add packets to the machine that is late.
 
 A client process took 437 µs of CPU per vector, and the echo's client 296 µs. Decoding and the benchmark's check of the values take about 70 µs of the difference. In 55 s of one such process on a large machine,

@@ -29,3 +29,8 @@ A read costs seven additions and one map lookup. That was not measured by itself
 - The set-up waited for each block of its load, and a delayed keyspace takes 0.6 s for any write. Each thread now has six in flight.
 - The history's final calls wait for erasures to be purged, so killed stores must return before `verify call` ends.
 - A `verify call` process that fails does not record its writes in flight, and the checker then reports reads of them as violations of P2, beside the failure of liveness.
+
+## The benchmark's own stalls
+
+On 1,000 machines only two windows missed 10 ms: the first, and that of the mass promotion. The class loading log of one worker showed that its loop linked a lambda at the first measured read, for the table above,
+and three more in the mass rollout. It now links none there. **That is no gain of the product, and its effect on those windows was not measured.** The promotion also makes each process fetch and load a manifest, on a low-priority thread.
