@@ -47,3 +47,75 @@ The limit of one read's latency is a round trip of 22 µs, and that of a write 0
 2. **Every hop of a write waited for a CPU.** The node loops and log threads had the read loops' priority, and waited as long as they ran.
 3. **The registry got a sixth of the CPU time that it asked for**, because the stores' loops outrank it ninefold. That stretches its pauses and the mass rollout. Writes were slow for 3.5 s from each mass promotion.
 4. The stores' and clients' collectors were no cause below saturation. Neither was an uneven load: the stores' read loops were within 5% of their mean.
+
+## What was changed
+
+| Change | Its own gain |
+|---|---|
+| [A cheaper read loop](read-loop-cost.md) | 11% of its work without sockets, and 7% more from compiler options |
+| The commit path at nice -15, and the registry at -10 | Not measured apart from the first 11%; see below |
+| The delegates fetch manifests 50 at a time. Five of them had caused up to 200 registry commits a second after a mass promotion. | The registry took 1.3 to 1.4 CPUs in the first measured run before, and 0.4 to 0.5 after, in separate comparisons |
+| The registry plans changes at nice 0 again | Not measured alone |
+| A client counts the statuses of a row without nulls at once | Not measured alone; the count had been 5% of a loop with many deployments |
+
+8c9d76b5 alternated with the first 11%, the priorities and the client's change. These runs had 150,000 customers, and one window of 10 s with the mass rollout per rate.
+The vCPUs waited 208, 43 and 36 s for the host before, and 2 to 4 s after, which favours the change. The first old run is left out of the latencies, because reads failed at every rate.
+
+| | Before | After |
+|---|---|---|
+| 1,200,000/s: read p99; write p50, ms | 122, 39; 101, 56 | 279, 52, 58; 26, 19, 18 |
+| 1,500,000/s | 44, 33; 26, 23 | 30, 24, 92; 15, 14, 15 |
+| 1,800,000/s | 315, 249; 27, 28 | 152, 66, 43; 15, 15, 15 |
+| CPUs for which the node loops waited, at 1,500,000/s | 1.8 to 2.2 | 0.7 |
+| Answered of 2,500,000/s, thousands | 2,154, 2,246, 2,385 | 2,427, 2,471, 2,375 |
+
+## After (2e282585)
+
+Full size again, three runs, alternating with release 0.3.0; [Performance](../docs/performance.md#reads-and-writes) has that comparison. Each rate ran for one window of 10 s with the mass rollout, so the latencies do not compare with the first table.
+The parts of a read are from the benchmark's own report.
+
+| Offered vectors/s | 1,000,000 | 1,400,000 | 1,700,000 |
+|---|---|---|---|
+| p50; p99, ms | 1.1 to 1.4; 26 to 229 | 1.6 to 2.4; 31 to 90 | 2.3 to 4.6; 69 to 85 |
+| The typical read: late start, client's buffer, in sockets, in the store, ms | 0.2, 0.4, 0.5, 0.1 | 0.3, 0.5, 1.0, 0.2 | 0.6, 0.6, 2.4, 0.2 |
+| The slowest 1%: late start | 2 to 59 | 2 to 9 | 5 to 245 |
+| In the client's queue | 1 to 109 | 1 | 1 to 2 |
+| Earlier attempts | 5 to 27 | 3 to 15 | 2 to 17 |
+| Unread in a socket | 30 to 167 | 35 to 90 | 14 to 85 |
+| In the store | At most 1 | At most 1 | At most 1 |
+| Server CPUs: computing, in the kernel, idle, taken by the host (medians) | 58, 26, 14, 2% | 68, 21, 10, 1% | 74, 18, 7, 2% |
+| Client CPUs, likewise | 49, 15, 21, 4% | 58, 13, 18, 2% | 64, 10, 16, 4% |
+| Read loops: CPUs used; runnable but waiting | 6.8; 2.9 | 7.6; 2.8 | 8.1; 2.6 |
+| Node loops | 1.8; 0.7 | 1.7; 0.7 | 1.7; 0.7 |
+| Log threads | 0.3; 0.2 | 0.3; 0.2 | 0.3; 0.3 |
+
+Overloaded, the cluster answers 2.3 to 2.4M vectors/s, 40% of the limit. A read loop then takes 3.8 to 3.9 µs per vector, against 4.1 to 4.3 in 0.3.0, and the load process's loops 7.0. Both sides are then over 90% busy.
+
+**The window of the mass rollout is no better, and at 1,000,000/s it is worse than in 0.3.0.** It was already worse before these changes, in other runs. I do not know how much the new priorities or compiler options add.
+
+## What stands in the way
+
+**The read loops lose their CPUs in a rollout.** In the worst 250 ms at 1,000,000/s they ran on 4.8 to 5.9 CPUs and waited for 5 to 6, so they were nearly always runnable. The node loops took 2.6, the registry 0.7 to 1.4, and the stores' JIT compilers 1.2 to 2.0,
+although those have a ninth of a read loop's weight. Single stores' two read loops had as little as 0.5 CPU together.
+
+The likely cause is that the kernel balances weights: it puts both read loops on one CPU, and the node loop with all background threads on the other, which then never looks idle. A small C program on two CPUs showed that.
+It had two loops that needed 0.55 CPU each, a node loop with 0.28 and a task of 100 ms each second, and two background threads that never slept. Each variant ran three times for 3 s.
+
+| Node loop's nice value; background threads | Longest delay of a read, ms | CPU time of the background threads |
+|---|---|---|
+| -10; nice 0 | 98, 304, 438 | 0.46 to 0.64 |
+| -12; nice 0 | 160, 165, 439 | 0.46 to 0.64 |
+| -15; nice 0 | 162, 303, 362 | 0.45 to 0.62 |
+| -15; nice 10 or `SCHED_IDLE` | 288 to 327 | 0.53 to 0.60 |
+| -10; nice 0; each read loop pinned to one CPU | 101 to 109 | 0.45 to 0.46 |
+| -15; nice 0; pinned | 128 to 188 | 0.42 to 0.45 |
+
+No priority prevents it, and pinning does. [An earlier test](cpu-sharing.md#pinning-slices-and-the-clients-delay) of pinned read loops had no rollouts. In order of expected value, none of them built:
+
+1. Give each read loop its own share of the process's CPUs.
+2. Take the decoding and encoding of image changes off the node loop. Single tasks there used 15 to 60 ms of CPU time in a mass promotion, and writes wait for them.
+3. Lower the cost of the client with the most deployments. It has about 250, and saturated at 51,000 vectors/s on a busy machine, which is its share of 1,600,000. It alone has 3% of the reads.
+   Its profile is cache misses at 25 sites, none over 7%. Prefetching all decoders of a reply gained nothing measurable, and the stores' new compiler options gained 2%, within the noise.
+4. Four times Valkey needs a read loop of 2.8 µs. One index per keyspace would halve the misses on slots, and one table directory per node instead of per shard would remove most of those on table descriptions.
+
+Write p50 is 13 to 21 ms, because stores with two CPUs keep rounds of 8 ms. A p99 of 15 ms needs shorter rounds as well as the second item.
