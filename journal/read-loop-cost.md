@@ -37,7 +37,7 @@ Each line includes those above it. The first three were measured with requests o
 
 **The compiler options gained most for the least code.** Stores had no uncommon traps at all, so that a branch which first runs in a rollout or fault discards no code. That also gave every null and range check
 an exception path, and disabled intrinsics. C2 prunes a branch only if its profile says that it never ran, so without branch profiles it keeps all branches and still uses traps for the checks.
-Ordinary options gave 0.81. Traps on a call site's new receiver class are back. In 16 s of one store with a mass rollout, they discarded 8 methods of the JDK and Netty, and none of Genlock.
+Ordinary options gave 0.81. Traps on a call site's new receiver class are back. In 16 s of one store with a mass rollout, they hit 10 methods of the JDK and Netty, and none of Genlock.
 
 ## Tried and not kept
 

@@ -54,7 +54,7 @@ The limit of one read's latency is a round trip of 22 µs, and that of a write 0
 |---|---|
 | [A cheaper read loop](read-loop-cost.md) | 11% of its work without sockets, and 7% more from compiler options |
 | The commit path at nice -15, and the registry at -10 | Not measured apart from the first 11%; see below |
-| The delegates fetch manifests 50 at a time. Five of them had caused up to 200 registry commits a second after a mass promotion. | The registry took 1.3 to 1.4 CPUs in the first measured run before, and 0.4 to 0.5 after, in separate comparisons |
+| The delegates fetch manifests 50 at a time. Each single request needed a commit, of which the registry allows 200 a second; its profile showed them, but I did not count them. | The registry took 1.3 to 1.4 CPUs in the first measured run before, and 0.4 to 0.5 after, in separate comparisons |
 | The registry plans changes at nice 0 again | Not measured alone |
 | A client counts the statuses of a row without nulls at once | Not measured alone; the count had been 5% of a loop with many deployments |
 
