@@ -66,7 +66,7 @@ The last answer under a revoked manifest came 0.24 s after the rollback.
 
 **Two of eight windows missed 10 ms:** the first, and that of the mass promotion. In both, the benchmark's own workers linked code on their read loops. That is fixed since, and its effect is unmeasured.
 
-**1.6% of the reads failed in the warm-up**, 121,470 in all: 62,360 as `OVERLOADED`, 32,707 as `UNAVAILABLE` from lagging replicas, 25,508 in late workers, and 895 by timeout.
+**0.8% of the reads failed in the warm-up**, 121,470 in all: 62,360 as `OVERLOADED`, 32,707 as `UNAVAILABLE` from lagging replicas, 25,508 in late workers, and 895 by timeout.
 The cause is unknown. Writes began at their full rate after idleness, the cells formed, and this network delays the first packet to each peer.
 
 ### Faults
