@@ -70,10 +70,13 @@ class ErasureEndToEndTest {
     Path export = directory.resolve("erasures");
     try (TestCluster cluster = new TestCluster(options.withStoreNodeCount(4))) {
       writeRows(cluster);
+      // The erasure waits for this time.
+      Instant futureTime = Instant.now().plusSeconds(60);
+      push(cluster, "trips@1", formatRow(CUSTOMER, 2, futureTime, SECRET));
       cluster.runCommand("backup", "-o", earlierBackup).assertSuccess();
       assertBadInputErasesNothing(cluster);
 
-      eraseWhileANodeIsDown(cluster);
+      eraseWhileANodeIsDown(cluster, futureTime);
 
       assertErased(cluster);
       cluster.runCommand("source", "rollback", "profiles@2").assertSuccess();
@@ -121,7 +124,6 @@ class ErasureEndToEndTest {
       cluster.runForJson("load", "profiles@2", rowFile, "--mode", "replace");
     }
     push(cluster, "trips@1", formatRow(CUSTOMER, 1, startTime, SECRET));
-    push(cluster, "trips@1", formatRow(CUSTOMER, 2, Instant.now().plusSeconds(240), SECRET));
     push(cluster, "trips@1", formatRow(OTHER_CUSTOMER, COURIER, startTime, SECRET));
     push(cluster, "trips@1", formatRow(OTHER_CUSTOMER, 1, startTime, KEPT));
     cluster.waitUntilReplicated();
@@ -160,7 +162,7 @@ class ErasureEndToEndTest {
     assertThat(readLabel(cluster, "trip@1", CUSTOMER, 1)).isEqualTo(SECRET);
   }
 
-  private void eraseWhileANodeIsDown(TestCluster cluster) throws Exception {
+  private void eraseWhileANodeIsDown(TestCluster cluster, Instant futureTime) throws Exception {
     LocalCluster processes = cluster.getProcesses();
     LocalNode downNode =
         processes.getNodes(NodeRole.STORE).stream()
@@ -179,6 +181,7 @@ class ErasureEndToEndTest {
         Files.writeString(directory.resolve("keys.txt"), "\uFEFFcourier=00" + COURIER + "\r\n\r\n");
     Object[] erase = {"erase", "customer=" + CUSTOMER, "--file", keyFile, "--idempotency-key=once"};
 
+    assertThat(futureTime).isInTheFuture();
     cluster.runWhenAvailable(erase);
     assertUnreadable(cluster);
     List<Object> eraseAndWait = new ArrayList<>(List.of(erase));
