@@ -193,6 +193,10 @@ public final class HistoryDirectory {
         level);
   }
 
+  public void deleteFile(String table, TableFile file) throws IOException {
+    getTableFile(table, file.name()).deleteFile();
+  }
+
   public byte[] readFile(String table, TableFile file) throws IOException {
     DataLocation location = getTableFile(table, file.name());
     byte[] bytes = location.readBytes();

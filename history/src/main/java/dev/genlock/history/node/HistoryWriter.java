@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -283,6 +285,7 @@ final class HistoryWriter {
     while (!directory.createIndex(indexNumber + 1, index)) {
       // A request that failed here may have succeeded in S3.
       if (!directory.readIndex(indexNumber + 1).writerId().equals(writerId)) {
+        deleteUnpublishedFiles();
         throw new FencedException(directory);
       }
       indexNumber++;
@@ -290,12 +293,29 @@ final class HistoryWriter {
     // After a long pause, the number can be free because a successor has deleted its old indexes.
     List<Long> numbers = directory.listIndexNumbers();
     if (numbers.getLast() > indexNumber + 1) {
+      deleteUnpublishedFiles();
       throw new FencedException(directory);
     }
     indexNumber++;
     published = index;
     for (long number : numbers.subList(0, Math.max(0, numbers.size() - KEPT_INDEX_COUNT))) {
       directory.deleteIndex(number);
+    }
+  }
+
+  /**
+   * Deletes the files that the successor has not taken over. They may hold the keys of an erasure
+   * that it has completed while this process was paused.
+   */
+  private void deleteUnpublishedFiles() throws IOException {
+    HistoryIndex newest = directory.readNewestIndex();
+    for (Map.Entry<String, List<TableFile>> table : tables.entrySet()) {
+      Set<TableFile> files = new HashSet<>(table.getValue());
+      published.listFiles(table.getKey()).forEach(files::remove);
+      newest.listFiles(table.getKey()).forEach(files::remove);
+      for (TableFile file : files) {
+        directory.deleteFile(table.getKey(), file);
+      }
     }
   }
 

@@ -46,6 +46,23 @@ class HistoryWriterTest {
     assertThat(readTags(directory, directory.readNewestIndex())).containsExactly(1, 2, 3, 4, 5, 6);
   }
 
+  /** After 5 flushes of the successor, the first writer's next index number is free again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aFencedWriterLeavesNoFileThatErasuresWouldMiss(int flushCount) throws IOException {
+    HistoryWriter first = openWriter();
+    publishBlock(first, 1);
+    HistoryWriter second = openWriter();
+    for (int flush = 0; flush < flushCount; flush++) {
+      second.flush();
+    }
+    List<DataLocation> files = second.directory.listTableFiles();
+
+    assertThatThrownBy(() -> publishBlock(first, 2))
+        .isInstanceOf(HistoryWriter.FencedException.class);
+    assertThat(second.directory.listTableFiles()).hasSize(1).isEqualTo(files);
+  }
+
   @Test
   void aFailedFlushLosesAndRepeatsNoBlock() throws IOException {
     HistoryWriter writer = openWriter();
