@@ -36,6 +36,8 @@ public record HistoryIndex(
    *
    * @param startMicros a time shortly before its creation, or that at which the history began
    * @param endMicros a time shortly before its retirement, or {@code Long.MAX_VALUE}
+   * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention;
+   *     null if the retention was never lengthened
    */
   public record Source(
       int id,
@@ -43,7 +45,16 @@ public record HistoryIndex(
       int keyspaceId,
       SourceDefinition definition,
       long startMicros,
-      long endMicros) {
+      long endMicros,
+      @Nullable Long expiredBeforeMicros) {
+    /** Returns the event time before which rows may have expired, or {@code Long.MIN_VALUE}. */
+    public long computeExpiredBeforeMicros(long timeMicros) {
+      long floorMicros = definition.computeRetentionFloorMicros(timeMicros);
+      return expiredBeforeMicros == null
+          ? floorMicros
+          : Math.max(floorMicros, Math.min(expiredBeforeMicros, timeMicros));
+    }
+
     public GenerationName getName() {
       return new GenerationName(definition.name(), number);
     }

@@ -106,7 +106,8 @@ final class SourceCatalog {
                     known.keyspaceId(),
                     known.definition(),
                     known.startMicros(),
-                    Math.min(known.endMicros(), timeMicros))));
+                    Math.min(known.endMicros(), timeMicros),
+                    known.expiredBeforeMicros())));
     for (SourceGeneration source : layout.sources()) {
       Source known = sources.get(source.id());
       updated.put(
@@ -117,7 +118,8 @@ final class SourceCatalog {
               source.keyspaceId(),
               source.definition(),
               known == null ? timeMicros : known.startMicros(),
-              Long.MAX_VALUE));
+              Long.MAX_VALUE,
+              source.expiredBeforeMicros()));
     }
     sources = updated;
   }

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,9 @@ public final class KeyTimeline {
    * The result of {@link #findRow} for a time that the history does not cover. It is no valid row.
    */
   public static final byte[] UNKNOWN_ROW = {};
+
+  /** A read that misses an older commit than this is skewed, whatever has delayed the commit. */
+  private static final long MAX_COMMIT_MICROS = 60_000_000;
 
   private final SourceTimeline.Query query;
   private final List<Span> spans;
@@ -141,7 +143,7 @@ public final class KeyTimeline {
 
   /**
    * Returns the times in a period at which the key's rows may have changed, and the last one before
-   * it.
+   * it if that commit may still have been in progress.
    */
   public NavigableSet<Long> listChangeTimes(long minMicros, long maxMicros) {
     TreeSet<Long> changeTimes = new TreeSet<>();
@@ -151,8 +153,9 @@ public final class KeyTimeline {
       rows.versions.forEach(version -> changeTimes.add(version.timeMicros()));
     }
     changeTimes.remove(Long.MIN_VALUE);
-    return changeTimes.subSet(
-        Objects.requireNonNullElse(changeTimes.lower(minMicros), minMicros), true, maxMicros, true);
+    Long lastMicros = changeTimes.lower(minMicros);
+    boolean mayBeInProgress = lastMicros != null && lastMicros >= minMicros - MAX_COMMIT_MICROS;
+    return changeTimes.subSet(mayBeInProgress ? lastMicros : minMicros, true, maxMicros, true);
   }
 
   private @Nullable SpanRows findRows(long timeMicros) {
@@ -172,8 +175,7 @@ public final class KeyTimeline {
     long removedBeforeMicros =
         query
             .source()
-            .definition()
-            .computeRetentionFloorMicros(
+            .computeExpiredBeforeMicros(
                 next.span.segment().scanEndMicros() - LeaseTimes.FENCE_NANOS / 1000);
     boolean mayHaveExpired =
         removedBeforeMicros != Long.MIN_VALUE

@@ -17,6 +17,7 @@ import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.Segment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -27,6 +28,7 @@ class KeyTimelineTest {
   private static final byte[] KEY = KeyCodec.encodeInt64(7);
   private static final long UNKNOWN = -1;
   private static final long ABSENT = 0;
+  private static final List<Long> TIMES = List.of(99L, 149L, 150L, 250L, 310L, 399L, 400L);
   private static final SourceDefinition SOURCE =
       new SourceDefinition(
           "stats",
@@ -63,17 +65,34 @@ class KeyTimelineTest {
         .containsExactly(10L, 20L);
   }
 
-  private static List<Long> findRows(
-      int secondVersionId, long secondRecoveryEpoch, Block... blocks) {
+  @Test
+  void aRowMayHaveExpiredInAGapUnderAnEarlierRetention() {
+    assertThat(createTimeline(null, 1, 0).findRow(250)).isNull();
+    assertThat(createTimeline(260L, 1, 0).findRow(250)).isSameAs(KeyTimeline.UNKNOWN_ROW);
+  }
+
+  @Test
+  void aCommitIsInProgressForAtMostAMinute() {
+    KeyTimeline timeline = createTimeline(null, 1, 0, createCommit(2, 399, 20));
+    assertThat(timeline.listChangeTimes(59_000_000, 59_000_001)).hasSize(1);
+    assertThat(timeline.listChangeTimes(61_000_000, 61_000_001)).isEmpty();
+  }
+
+  private static KeyTimeline createTimeline(
+      @Nullable Long expiredBeforeMicros,
+      int secondVersionId,
+      long secondRecoveryEpoch,
+      Block... blocks) {
     KeyTimeline timeline =
         new KeyTimeline(
             new SourceTimeline.Query(
-                new HistoryIndex.Source(1, 1, 1, SOURCE, 0, Long.MAX_VALUE), Long.MAX_VALUE, 0),
+                new HistoryIndex.Source(1, 1, 1, SOURCE, 0, Long.MAX_VALUE, expiredBeforeMicros),
+                Long.MAX_VALUE,
+                0),
             List.of(
                 new Span(new Segment(1, 1, 100, 1, 100), 199, 0),
                 new Span(new Segment(2, 2, 300, secondVersionId, 350), 399, secondRecoveryEpoch)));
-    List<Long> times = List.of(99L, 149L, 150L, 250L, 310L, 399L, 400L);
-    times.forEach(timeline::addTime);
+    TIMES.forEach(timeline::addTime);
     timeline.prepareSpans();
     for (Block block : blocks) {
       RowBlockReader row = new RowBlockReader(block.bytes());
@@ -81,8 +100,13 @@ class KeyTimelineTest {
       timeline.addRow(block, row, KEY);
     }
     timeline.finish();
-    return times.stream()
-        .map(timeline::findRow)
+    return timeline;
+  }
+
+  private static List<Long> findRows(
+      int secondVersionId, long secondRecoveryEpoch, Block... blocks) {
+    return TIMES.stream()
+        .map(createTimeline(null, secondVersionId, secondRecoveryEpoch, blocks)::findRow)
         .map(
             row ->
                 row == null

@@ -306,7 +306,7 @@ public final class SkewCheck {
     FeatureStatus logged = item.row.status();
     // An expired row is STALE until a sweep removes it.
     boolean mayHaveExpired =
-        source.definition().retention() != null
+        source.computeExpiredBeforeMicros(item.getTimeMicros()) != Long.MIN_VALUE
             && sourceRow != null
             && !RowHeader.isTombstone(sourceRow, 0);
     boolean isEqual =
