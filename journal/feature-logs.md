@@ -22,7 +22,8 @@ At a sample of 0.01, the client's encoder thread took 0.020 to 0.022 cores, or 2
 
 ## Skew
 
-The design had replies carry each key's commit time, which would cost every read bytes. The check instead accepts any state of the key within 1 s of the read, or the one before. A read that is stale by one version therefore counts as timing skew; the history checker is what tests linearizability.
+The design had replies carry each key's commit time, which would cost every read bytes. The check instead accepts any state of the key within 1 s of the read, or the one before. The history checker is what tests linearizability.
+At first that earlier state counted at any age, so a missed nightly load, or `NOT_FOUND` for a key that was written once, was only timing skew. It now counts for a minute after the write.
 
 A `decayed_sum` depends on the store's exact read time, so it is the one function that is compared with a tolerance.
 

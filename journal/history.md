@@ -42,6 +42,8 @@ Not profiled. One file per table and flush is the likely fixed cost: 220 active 
 
 ## Tests
 
-`HistoryEndToEndTest` takes serving as its oracle. Its first version expected a gap because an erasure had purged the logs. That passed once and then failed, since the primaries still had the entries in memory and no gap arose. It now reshards while the node is down.
+`HistoryEndToEndTest` takes serving as its oracle. Its first version expected a gap because an erasure had purged the logs. That passed once and then failed, since the primaries still had the entries in memory and no gap arose. It now reshards while the node is down. That keeps its assertions, but its gap is between two shards, so `FeatureLogEndToEndTest` restarts the store to force one within a shard.
 
-Two runs with `-Dgenlock.history.rounds=10` and the seeds 2 and 3 passed, as did one with `-Dgenlock.history.caches=delayed`. The node is not in the simulator, because it uses threads and real files. No test crosses it with `shard recover`.
+Two runs with `-Dgenlock.history.rounds=10` and the seeds 2 and 3 passed, as did one with `-Dgenlock.history.caches=delayed`. The node is not in the simulator, because it uses threads and real files. No test crosses it with `shard recover`. In one run by hand with lost writes, 20 labels before and after the recovery equalled serving.
+
+A node that was paused during a takeover and an `erase --wait` wrote its buffer, with the erased key, when it resumed. A fenced node now deletes the files that no index lists.

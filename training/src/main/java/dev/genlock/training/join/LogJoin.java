@@ -7,6 +7,7 @@ import static dev.genlock.core.error.GenlockException.limitExceeded;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestBinding;
+import dev.genlock.core.manifest.RequestBinding;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.RowWriter;
@@ -19,6 +20,7 @@ import dev.genlock.ingest.file.Field;
 import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.serving.LoggedRead;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,10 +49,25 @@ public final class LogJoin {
   /** By request id and the text of the values of {@link #keyFields}, in order of time. */
   private final Map<List<String>, List<Match>> matches = new HashMap<>();
 
+  private final Map<List<String>, Map<String, Object>> keysByIdentity = new HashMap<>();
   private final List<String> warnings = new ArrayList<>();
   private long heapBytes;
 
-  private record Match(ServedRead read, LoggedRead.Vector vector) {}
+  private record Match(ServedRead read, LoggedRead.Vector vector) {
+    int findViewIndex(ManifestBinding binding) {
+      return read.findViewIndex(binding.alias(), binding.view());
+    }
+
+    /** Returns the encoded request fields of a binding that was read. A stored view has none. */
+    List<ByteBuffer> listRequestValues(ManifestBinding binding) {
+      return read.views().get(findViewIndex(binding)).binding instanceof RequestBinding served
+          ? served.definition().request().stream()
+              .map(field -> read.read().requestFields().indexOf(field.name()))
+              .map(index -> ByteBuffer.wrap(vector.requestValues().get(index)))
+              .toList()
+          : List.of();
+    }
+  }
 
   LogJoin(DuckDatabase database, TrainingSetRequest request, String deployment) {
     this.database = database;
@@ -114,7 +131,6 @@ public final class LogJoin {
   }
 
   private void addRead(ServedRead served) {
-    Map<List<String>, Map<String, Object>> keysByIdentity = new HashMap<>();
     for (LoggedRead.Vector vector : served.read().vectors()) {
       Map<String, Object> keys = served.decodeKeys(vector);
       List<String> identity =
@@ -127,11 +143,7 @@ public final class LogJoin {
       if (found == null) {
         continue;
       }
-      if (!keysByIdentity.computeIfAbsent(identity, _ -> keys).equals(keys)) {
-        throw invalidArgument(
-            "request %s read several vectors; add the columns that tell them apart to the entity rows, out of %s"
-                .formatted(formatValue(identity.getFirst()), keys.keySet()));
-      }
+      checkSameKeys(identity, keys);
       found.add(
           new Match(
               new ServedRead(
@@ -145,8 +157,22 @@ public final class LogJoin {
     }
   }
 
+  /** The reads of one request may have different views, and thus different key fields. */
+  private void checkSameKeys(List<String> identity, Map<String, Object> keys) {
+    Map<String, Object> knownKeys = keysByIdentity.computeIfAbsent(identity, _ -> new HashMap<>());
+    keys.forEach(
+        (field, value) -> {
+          if (!knownKeys.computeIfAbsent(field, _ -> value).equals(value)) {
+            throw invalidArgument(
+                "request %s read several vectors; add the columns that tell them apart to the entity rows, out of %s"
+                    .formatted(formatValue(identity.getFirst()), keys.keySet()));
+          }
+        });
+  }
+
   /**
-   * A feature is INCOMPLETE unless it was logged, from a generation that {@code binding} accepts.
+   * A feature is INCOMPLETE unless it was logged, from a generation that {@code binding} accepts
+   * and with one set of request values.
    */
   void writeTable(ManifestBinding binding, ViewColumns columns) throws SQLException {
     if (columns.getFeatureNames().isEmpty()) {
@@ -159,12 +185,21 @@ public final class LogJoin {
         database,
         entities.getRowCount(),
         row -> {
-          for (Match match : Objects.requireNonNull(matches.get(getIdentity(row))).reversed()) {
-            int index = match.read.findViewIndex(binding.alias(), binding.view());
-            if (index >= 0 && fingerprints.contains(match.read.views().get(index).fingerprint)) {
-              copyRow(match.read.views().get(index), match.vector.rows().get(index), writer);
-              return FeatureStatus.PRESENT;
-            }
+          List<Match> found =
+              Objects.requireNonNull(matches.get(getIdentity(row))).stream()
+                  .filter(
+                      match -> {
+                        int index = match.findViewIndex(binding);
+                        return index >= 0
+                            && fingerprints.contains(match.read.views().get(index).fingerprint);
+                      })
+                  .toList();
+          if (found.stream().map(match -> match.listRequestValues(binding)).distinct().count()
+              == 1) {
+            Match last = found.getLast();
+            int index = last.findViewIndex(binding);
+            copyRow(last.read.views().get(index), last.vector.rows().get(index), writer);
+            return FeatureStatus.PRESENT;
           }
           missingCount[0]++;
           return FeatureStatus.INCOMPLETE;
@@ -172,7 +207,7 @@ public final class LogJoin {
         writer::getBuffer);
     if (missingCount[0] > 0) {
       warnings.add(
-          "%s is INCOMPLETE in %d rows, for which no read of an accepted generation was logged"
+          "%s is INCOMPLETE in %d rows, for which no read of an accepted generation was logged, or several with different request fields"
               .formatted(binding.view(), missingCount[0]));
     }
   }
