@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.ReplaceLoad;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DataVersionsReply;
 import dev.genlock.protocol.admin.ErasureReply;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.simulator.machine.SimulatedDisk;
 import dev.genlock.simulator.machine.WriteFault;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +115,27 @@ class RowFileFaultTest extends SourceClusterFixture {
                 cluster.network.cut(store.getHost(), server.getHost(), 10 * DOWN_NANOS, true));
 
     runUntil(() -> store.getCount("genlock.store.archives.repaired") > 0);
+  }
+
+  /** The primary retains no entries for a history node that has been away. */
+  @Test
+  void historyNodeReadsTheEntriesOfALoadFromTheDisk() {
+    startCluster(3);
+    Roster roster = cluster.getImage().rosters().values().iterator().next();
+    long index = readChanges(roster, -1).lastIndex();
+    runForMillis(31_000);
+    replaceAllRows(0);
+
+    List<ClientReply.Commit> commits = new ArrayList<>();
+    for (boolean isLast = false; !isLast; ) {
+      ClientReply.Changes changes = readChanges(roster, index);
+      assertThat(changes.isContinuous()).isTrue();
+      commits.addAll(changes.commits());
+      index = changes.lastIndex();
+      isLast = changes.isLast();
+    }
+
+    assertThat(commits).flatExtracting(ClientReply.Commit::switchedSourceIds).hasSize(1);
   }
 
   @Test
@@ -264,6 +289,15 @@ class RowFileFaultTest extends SourceClusterFixture {
               .thenCompose(load -> load.writeAsync(rows).thenApply(_ -> load))
               .thenCompose(ReplaceLoad::sealAsync);
         });
+  }
+
+  private ClientReply.Changes readChanges(Roster roster, long afterIndex) {
+    return awaitResult(
+        client
+            .getHistoryClient()
+            .readChanges(
+                roster.keyspaceId(),
+                new ClientRequest.ReadChanges(roster.shardId(), afterIndex, 0, false)));
   }
 
   private void rollBack(int version) {

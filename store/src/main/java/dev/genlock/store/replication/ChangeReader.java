@@ -78,8 +78,7 @@ public final class ChangeReader {
     }
     ClientReply.Changes restart = describeEnd(false, List.of(), true);
     long version = diskVersion;
-    context.disk.readEntries(
-        roster.shardId(),
+    log.readEntries(
         afterIndex + 1,
         firstRetainedIndex - 1,
         context.limits.catchUpBytes(),
@@ -87,7 +86,7 @@ public final class ChangeReader {
           if (entries.isEmpty() || version != log.getDiskVersion()) {
             reply.accept(restart);
           } else {
-            reply.accept(convertPage(request, entries.stream().map(LogEntry::new).toList()));
+            reply.accept(convertPage(request, entries));
           }
         });
   }

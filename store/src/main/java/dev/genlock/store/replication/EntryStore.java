@@ -91,15 +91,19 @@ final class EntryStore {
             .toList());
   }
 
-  /** As {@code ShardDisk#readEntries}. The list is also empty if a file is damaged. */
+  /**
+   * As {@code ShardDisk#readEntries}. The list is also empty if a file is damaged. It follows all
+   * earlier appends, because the disk has a discarded entry until it is given the replacement.
+   */
   void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
-    long limitedIndex = limitLastIndex(firstIndex, lastIndex, maxBytes);
-    context.disk.readEntries(
-        state.getShardId(),
-        firstIndex,
-        limitedIndex,
-        maxBytes,
-        records -> readBlocks(records.stream().map(EntryRecord::new).toList(), onRead));
+    runAfterAppends(
+        () ->
+            context.disk.readEntries(
+                state.getShardId(),
+                firstIndex,
+                limitLastIndex(firstIndex, lastIndex, maxBytes),
+                maxBytes,
+                records -> readBlocks(records.stream().map(EntryRecord::new).toList(), onRead)));
   }
 
   /** Runs {@code task} once the node's log has been given all earlier entries. */

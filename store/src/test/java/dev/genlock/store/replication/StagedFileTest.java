@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.StateScan;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableIds;
+import dev.genlock.store.table.TableMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,7 +21,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +134,84 @@ class StagedFileTest {
     assertThat(readEntries(appended.getFirst().getBytes().length)).hasSize(1);
   }
 
+  /** A follower commits before it has stored, and delayed replicas catch up from its disk. */
+  @Test
+  void discardedEntryIsNotReadWhileItsReplacementWaitsForItsFile() {
+    ShardLog log = node.replicas.find(SHARD_ID).getLog();
+    appendRows(1, "discarded");
+    node.runUntil(() -> log.getStoredIndex() == 2);
+    LogEntry replacement = appendRows(2, "committed");
+    log.commit(2);
+
+    List<LogEntry> entries = readEntries(Integer.MAX_VALUE);
+
+    assertThat(entries).extracting(LogEntry::getTerm).containsExactly(2L);
+    assertThat(entries.getFirst().getBytes()).isEqualTo(replacement.getBytes());
+  }
+
+  /** The loop does not run after the second append, so only its file reaches the disk. */
+  @Test
+  void crashBetweenAFileAndItsRecordKeepsTheEarlierEntry() throws IOException {
+    ShardLog log = node.replicas.find(SHARD_ID).getLog();
+    LogEntry stored = appendRows(1, "stored");
+    node.runUntil(() -> log.getStoredIndex() == 2);
+    appendRows(2, "unlogged");
+    node.archiveFiles.awaitWrites();
+    assertThat(listFilesWith("unlogged 7.")).hasSize(1);
+    node.close();
+    startNode(0);
+
+    assertThat(readEntries(Integer.MAX_VALUE).stream().map(LogEntry::getBytes))
+        .containsExactly(stored.getBytes());
+    assertThat(listFilesWith("unlogged 7.")).isEmpty();
+  }
+
+  @Test
+  void startRefusesAFileThatWasDeletedAndThenAppendedTo() throws IOException {
+    loadRows(0, "first");
+    Files.delete(listFilesWith("first 7.").getFirst());
+    loadRows(1, "first");
+    assertThatThrownBy(() -> restartNode(0))
+        .isInstanceOfSatisfying(
+            DiskException.class, failure -> assertThat(failure.isCorruption()).isTrue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "missing", "truncated", "write", "switch"})
+  void copyFromFilesIsExactAfterAChangeInItsMiddle(String change) throws IOException {
+    int entryCount = 20;
+    for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
+      loadRows(entryIndex, "first");
+    }
+    Path file = listFilesWith("first 7.").getFirst();
+    StateScan scan = new StateScan(node.getState(SHARD_ID), entryCount + 1, 1, true);
+    List<LogEntry> laterEntries = new ArrayList<>();
+    node.getState(SHARD_ID).setEntryListener(laterEntries::add);
+    try (TableMemory memory = new TableMemory()) {
+      ShardState copy = new ShardState(SHARD_ID, memory, null, new SplittableRandom(1), false);
+      copy.restore(scan.getHeader());
+      copyChunks(scan, copy, () -> copy.findRows(STAGED_ID) != null);
+      switch (change) {
+        case "missing" -> Files.delete(file);
+        case "truncated" -> Files.write(file, new byte[0]);
+        case "write" -> loadRows(0, "second");
+        case "switch" -> commitCommand(TableCommand.Kind.SWITCH_VERSION, 0);
+        default -> {}
+      }
+      copyChunks(scan, copy, scan::isFinished);
+      if (!change.equals("switch")) {
+        commitCommand(TableCommand.Kind.SWITCH_VERSION, 0);
+      }
+      laterEntries.forEach(copy::apply);
+
+      for (int key = 0; key < entryCount * ROWS_PER_ENTRY; key++) {
+        assertThat(copy.findRow(SOURCE_ID, ("key " + key).getBytes(UTF_8)))
+            .asString(UTF_8)
+            .isEqualTo(readRow(key));
+      }
+    }
+  }
+
   @Test
   void missingFileIsRewrittenFromMemory() throws IOException {
     loadRows(0, "first");
@@ -177,12 +260,35 @@ class StagedFileTest {
     node.commitEntry(SHARD_ID, new RowBlockWriter(), new TableCommand(kind, SOURCE_ID, value));
   }
 
+  private void copyChunks(StateScan scan, ShardState copy, BooleanSupplier isDone) {
+    while (!isDone.getAsBoolean()) {
+      byte[] chunk = scan.readChunk(16 << 10);
+      copy.loadChunk(chunk);
+      if (chunk.length == 0) {
+        node.runTicks(1);
+      }
+    }
+  }
+
+  /** Appends an uncommitted entry at index 2, without running the loop. */
+  private LogEntry appendRows(long term, String loadName) {
+    LogEntry.Content content =
+        new LogEntry.Content(0, List.of(), new RowBlockWriter(), createRows(0, loadName));
+    LogEntry entry = LogEntry.create(term, 2, 1, 1, content);
+    node.replicas.find(SHARD_ID).getLog().append(entry);
+    return entry;
+  }
+
   private void loadRows(int entryIndex, String loadName) {
+    node.commitEntry(SHARD_ID, createRows(entryIndex, loadName));
+  }
+
+  private static RowBlockWriter createRows(int entryIndex, String loadName) {
     RowBlockWriter rows = new RowBlockWriter();
     for (int key = entryIndex * ROWS_PER_ENTRY; key < (entryIndex + 1) * ROWS_PER_ENTRY; key++) {
       DiskNodeFixture.addRow(rows, STAGED_ID, "key " + key, formatRow(loadName, key));
     }
-    node.commitEntry(SHARD_ID, rows);
+    return rows;
   }
 
   private static String formatRow(String loadName, int key) {
