@@ -32,7 +32,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,6 +49,11 @@ public final class BackupDirectory {
   private static final String CATALOG_FILE = "catalog.bin";
   private static final String ERASURE_FILE = "erasures.bin";
   private static final String CHECKSUM_FILE = "SHA256SUMS";
+
+  /** The row files, and the temporary files that a crash leaves behind. */
+  private static final Pattern OTHER_FILE_NAME =
+      Pattern.compile("source-\\d+(-\\d+)?\\.rows|\\.genlock-.*\\.tmp");
+
   private static final String SEPARATOR = "  ";
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -85,10 +92,38 @@ public final class BackupDirectory {
         && directory.resolve(CHECKSUM_FILE).findEntry() != null;
   }
 
-  /** An interruption leaves an incomplete backup, and never a damaged one. */
+  /** Returns whether {@code directory} holds a backup, complete or not. */
+  static boolean hasBackup(DataLocation directory) throws IOException {
+    return directory.listChildren().stream()
+        .map(FileEntry::getName)
+        .anyMatch(
+            name ->
+                name.equals(CATALOG_FILE)
+                    || name.equals(INDEX_FILE)
+                    || OTHER_FILE_NAME.matcher(name).matches());
+  }
+
+  /**
+   * Deletes a backup's own files, or only the symbolic link to it. An interruption leaves an
+   * incomplete backup, and never a damaged one.
+   */
   static void delete(DataLocation directory) throws IOException {
+    if (directory instanceof LocalLocation(Path path) && Files.isSymbolicLink(path)) {
+      directory.deleteFile();
+      return;
+    }
     directory.resolve(CHECKSUM_FILE).deleteFile();
-    directory.deleteDirectory();
+    for (FileEntry file : directory.listChildren()) {
+      if (OTHER_FILE_NAME.matcher(file.getName()).matches()) {
+        file.location().deleteFile();
+      }
+    }
+    for (String fileName : List.of(INDEX_FILE, ERASURE_FILE, CATALOG_FILE)) {
+      directory.resolve(fileName).deleteFile();
+    }
+    if (directory.listChildren().isEmpty()) {
+      directory.deleteDirectory();
+    }
   }
 
   /** Opens a complete backup. Each method that reads a file verifies it. */
@@ -129,17 +164,25 @@ public final class BackupDirectory {
     return rowCount[0];
   }
 
+  /** Returns the ETag of a file in S3, or null if it is local or missing. */
+  @Nullable String findObjectTag(String fileName) throws IOException {
+    FileEntry entry =
+        directory instanceof S3Location ? directory.resolve(fileName).findEntry() : null;
+    return entry == null ? null : entry.version();
+  }
+
   /**
-   * Takes over a row file of {@code base}, unless it is missing or damaged. A local file is
-   * verified, because a hard link would pass its damage on. S3 verifies its own copies.
+   * Takes over a row file of {@code base}, unless it is missing or damaged, which would damage
+   * every later backup. It is read for that, unless it is in S3 and still has {@code objectTag}.
    */
-  boolean tryReuseRows(BackupDirectory base, String fileName) throws IOException {
+  boolean tryReuseRows(BackupDirectory base, String fileName, @Nullable String objectTag)
+      throws IOException {
     String checksum = base.checksumsByFileName.get(fileName);
     if (checksum == null) {
       return false;
     }
     try {
-      if (!(base.directory instanceof S3Location && directory instanceof S3Location)) {
+      if (objectTag == null || !objectTag.equals(base.findObjectTag(fileName))) {
         base.readRows(fileName, _ -> {});
       }
       directory.resolve(fileName).copyFrom(base.directory.resolve(fileName));

@@ -52,9 +52,14 @@ public record BackupIndex(
    *
    * @param tableVersion from the first page of the scan
    * @param reused whether the file was taken over from an earlier backup
+   * @param objectTag the file's ETag when it was written to S3
    */
   public record ShardFile(
-      int shardId, long rowCount, @Nullable String tableVersion, boolean reused) {}
+      int shardId,
+      long rowCount,
+      @Nullable String tableVersion,
+      boolean reused,
+      @Nullable String objectTag) {}
 
   static String formatFileName(CatalogReply.SourceTable table) {
     return "source-" + table.tableId() + ".rows";

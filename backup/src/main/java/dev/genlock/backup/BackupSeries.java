@@ -73,6 +73,9 @@ public final class BackupSeries {
   public void deleteOldBackups(int keptCount) throws IOException {
     int completeCount = 0;
     for (DataLocation directory : listNewestFirst()) {
+      if (!BackupDirectory.hasBackup(directory)) {
+        continue;
+      }
       if (completeCount >= keptCount) {
         BackupDirectory.delete(directory);
       } else if (BackupDirectory.isComplete(directory)) {
@@ -83,7 +86,7 @@ public final class BackupSeries {
 
   private @Nullable BackupDirectory findNewestBackup() throws IOException {
     for (DataLocation directory : listNewestFirst()) {
-      if (BackupDirectory.isComplete(directory)) {
+      if (BackupDirectory.hasBackup(directory) && BackupDirectory.isComplete(directory)) {
         return BackupDirectory.open(directory);
       }
     }

@@ -101,9 +101,10 @@ final class TableCopier {
         && baseFile != null
         && knownVersion != null
         && knownVersion.equals(page.tableVersion())) {
-      if (directory.tryReuseRows(base, fileName)) {
+      if (directory.tryReuseRows(base, fileName, baseFile.objectTag())) {
         progress.addRows(baseFile.rowCount());
-        return new BackupIndex.ShardFile(shardId, baseFile.rowCount(), knownVersion, true);
+        return new BackupIndex.ShardFile(
+            shardId, baseFile.rowCount(), knownVersion, true, directory.findObjectTag(fileName));
       }
       page = awaitPage(fetchPage(table, shardId, null, null));
     }
@@ -117,7 +118,12 @@ final class TableCopier {
         page.rows().length == 0
             ? 0
             : directory.writeRows(fileName, writer -> copyPages(table, shardId, firstRows, writer));
-    return new BackupIndex.ShardFile(shardId, rowCount, firstPage.tableVersion(), false);
+    return new BackupIndex.ShardFile(
+        shardId,
+        rowCount,
+        firstPage.tableVersion(),
+        false,
+        rowCount == 0 ? null : directory.findObjectTag(fileName));
   }
 
   private void copyPages(

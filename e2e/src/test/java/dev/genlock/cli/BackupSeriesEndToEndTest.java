@@ -10,6 +10,7 @@ import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.LocalCluster;
 import dev.genlock.location.DataLocation;
 import dev.genlock.location.FileEntry;
 import dev.genlock.testing.S3Server;
@@ -27,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -72,13 +74,20 @@ class BackupSeriesEndToEndTest {
             .anyMatch(reused -> !reused.asBoolean());
       }
       assertThat(series.listChildren()).hasSize(2);
-      assertDamagedFileIsNotReused(cluster);
+      assertDamagedFileIsNotReused(cluster, DataLocation.of(directory));
+      assertDamagedFileIsNotReused(cluster, series.resolve("single"));
       assertScheduleOutlastsAFailure(cluster);
       // Each shard now has several pages.
       keyCount = 60_000;
       loadRows(cluster, 4, "replace");
       assertScanSurvivesChange(cluster, () -> reshardKeyspace(cluster, 2));
       assertScanSurvivesChange(cluster, () -> loadRows(cluster, 5, "replace"));
+      assertScanSurvivesChange(
+          cluster,
+          () -> {
+            cluster.getProcesses().killNode("store-1");
+            cluster.getProcesses().startMissingNodes();
+          });
     }
     series.resolve("29990101T000000.000Z/catalog.bin").writeBytes(new byte[0]);
     try (TestCluster restored = new TestCluster(OPTIONS)) {
@@ -98,19 +107,52 @@ class BackupSeriesEndToEndTest {
     }
   }
 
-  private void assertDamagedFileIsNotReused(TestCluster cluster) throws IOException {
-    Path base = directory.resolve("base");
-    Path next = directory.resolve("next");
+  /** After the second start from one copy of the disks, terms and change counts repeat. */
+  @Test
+  void seriesFollowsAClusterThatRestartsFromACopyOfItsDisks() throws Exception {
+    DataLocation series = DataLocation.of(directory.resolve("series"));
+    Path copy = directory.resolve("disks");
+    try (TestCluster cluster = new TestCluster(OPTIONS)) {
+      LocalCluster processes = cluster.getProcesses();
+      cluster.applyView("prep", "s");
+      loadRows(cluster, 1, "merge");
+      processes.killAllNodes();
+      copyDirectory(processes.getDirectory(), copy);
+      for (int version = 2; version <= 3; version++) {
+        processes.killAllNodes();
+        DataLocation.of(processes.getDirectory()).deleteDirectory();
+        copyDirectory(copy, processes.getDirectory());
+        processes.startMissingNodes();
+        cluster.waitUntilReplicated();
+        loadRows(cluster, version, "merge");
+        addBackup(cluster, series);
+        assertNewestEqualsFullBackup(cluster, series);
+      }
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  private void assertDamagedFileIsNotReused(TestCluster cluster, DataLocation parent)
+      throws IOException {
+    DataLocation base = parent.resolve("base");
+    DataLocation next = parent.resolve("next");
     cluster.runForJson("backup", "--output", base);
-    List<FileEntry> files = listRowFiles(DataLocation.of(base));
+    List<FileEntry> files = listRowFiles(base);
     files.get(0).location().writeBytes(new byte[8]);
     files.get(1).location().deleteFile();
 
     assertThat(cluster.runForJson("backup", "--output", next, "--base", base).findValues("reused"))
         .filteredOn(reused -> !reused.asBoolean())
         .hasSizeGreaterThanOrEqualTo(2);
-    DataLocation.of(base).deleteDirectory();
-    assertNewestEqualsFullBackup(cluster, DataLocation.of(next));
+    base.deleteDirectory();
+    assertNewestEqualsFullBackup(cluster, next);
   }
 
   /** Holds every shard's scan after its first page, until {@code change} has ended. */

@@ -32,6 +32,9 @@ public final class ShardService {
   private final ReplicaSet replicas;
   private final BatchLimits limits;
 
+  /** Identifies this process. Terms and epochs repeat after a start from a copy of all disks. */
+  private final long startNanos;
+
   public ShardService(
       Handoff handoff,
       NodeSession session,
@@ -43,6 +46,7 @@ public final class ShardService {
     this.replicas = replicas;
     this.materializer = materializer;
     this.limits = limits;
+    startNanos = handoff.shardLoop().getNanoTime();
   }
 
   /** Returns the service that owns {@code shardId}, which need not exist. */
@@ -166,11 +170,17 @@ public final class ShardService {
               + scan.shardId()
               + " changed during the scan");
     }
-    // One process leads a term, and a current primary is not in the middle of an entry.
+    // A current primary is not in the middle of an entry.
     String tableVersion =
         table == null || cursor != null
             ? null
-            : replica.getTerm() + "." + table.getVersionId() + "." + table.getChangeCount();
+            : startNanos
+                + "."
+                + replica.getTerm()
+                + "."
+                + table.getVersionId()
+                + "."
+                + table.getChangeCount();
     RowBlockWriter rows = new RowBlockWriter(cursor == null ? 0 : limits.chunkBytes() / 4 * 5);
     long nextPosition =
         table == null || (tableVersion != null && tableVersion.equals(scan.knownVersion()))
