@@ -47,7 +47,7 @@ abstract class DelayedClusterFixture extends SourceClusterFixture {
     }
   }
 
-  private CompletableFuture<Long> measure(CompletableFuture<?> call) {
+  CompletableFuture<Long> measure(CompletableFuture<?> call) {
     long startNanos = scheduler.getNowNanos();
     return call.thenApply(_ -> (scheduler.getNowNanos() - startNanos) / 1_000_000);
   }

@@ -2,10 +2,15 @@ package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.client.FeatureVector;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes 1 to 3 vote, and the nodes 4 to 6 hold delayed replicas. Times are simulated. */
 class DelayedReplicaTest extends DelayedClusterFixture {
@@ -67,11 +72,7 @@ class DelayedReplicaTest extends DelayedClusterFixture {
 
   @Test
   void withoutAnyReplicaVotersWithholdOnlyTheRowsThatAreNotVisibleYet() {
-    for (int number = 4; number <= 6; number++) {
-      getStore(number).crash(false, CUT_NANOS);
-    }
-    runUntil(() -> hasDelayedReaders(0));
-    runForMillis(2000);
+    crashAllReplicas();
     readMillis.clear();
     offerLoad(2000, WRITTEN_KEY_COUNT);
     assertThat(awaitMaximum(readMillis)).isLessThan(50);
@@ -81,6 +82,40 @@ class DelayedReplicaTest extends DelayedClusterFixture {
       offerLoad(1000, 0);
     }
     assertThat(awaitMaximum(readMillis)).isBetween(500L, 1000L);
+  }
+
+  /** A replica that returns could otherwise answer a later read with the older row. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 150, 300, 450})
+  void voterReturnsANewRowWhenItsWriteIsAcknowledged(int readDelayMillis) {
+    crashAllReplicas();
+    CompletableFuture<Long> write = measure(writer.writeAsync(createRows(0, 1, "new")));
+    runForMillis(readDelayMillis);
+    CompletableFuture<FeatureVector> vector = reader.getVectorAsync(Map.of("id", 0));
+    long replyMillis = readDelayMillis + awaitResult(measure(vector));
+
+    assertThat(vector.join().getValue(0)).isEqualTo("new");
+    assertThat(replyMillis).isBetween(awaitResult(write) - 5, 700L);
+  }
+
+  /** The client takes voters that withhold all of its replies for silent, and queues its reads. */
+  @Test
+  @ExpectedToFail(value = "withheld-reads-delay-others", withExceptions = AssertionError.class)
+  void withheldRepliesDelayNoReadOfAnotherRow() {
+    crashAllReplicas();
+    offerLoad(400, 0);
+    readMillis.clear();
+    offerLoad(1000, WRITTEN_KEY_COUNT);
+
+    assertThat(awaitMaximum(readMillis)).isLessThan(50);
+  }
+
+  private void crashAllReplicas() {
+    for (int number = 4; number <= 6; number++) {
+      getStore(number).crash(false, CUT_NANOS);
+    }
+    runUntil(() -> hasDelayedReaders(0));
+    runForMillis(2000);
   }
 
   /** The replicas hold entries whose indexes the recovered voter issues again. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.client.ReplaceLoad;
+import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.FeatureStatus;
@@ -85,15 +87,46 @@ class EventCrossingTest extends EventClusterFixture {
     return LongStream.rangeClosed(1, Long.getLong("events.seedCount", 4));
   }
 
+  static LongStream listCellSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("events.seedCount", 2));
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void readsEqualTheAcknowledgedEvents(long seed) {
+    configure(seed);
+    startEventCluster(3 + random.nextInt(3), formatViews(20));
+    openGeneration(20);
+    runSteps(20 + random.nextInt(40));
+  }
+
+  /** The delayed replicas keep dropping the groupings and copying them again. */
+  @ParameterizedTest
+  @MethodSource("listCellSeeds")
+  void readsOfCellsEqualTheAcknowledgedEvents(long seed) {
+    configure(seed);
+    visibility = visibility.withMaxFanOut(2);
+    startEventCluster(7, formatViews(20));
+    openGeneration(20);
+    for (int keyspaceId : cluster.getImage().keyspaces().keySet()) {
+      callAdmin(
+          new AdminRequest.PinKeyspace(keyspaceId, new Keyspace.Pin(null, CacheMode.DELAYED)));
+    }
+    runUntil(() -> cluster.getImage().rosters().values().stream().allMatch(Roster::isDelayed));
+    new RandomPlacement(cluster).changeCellsUntil(Long.MAX_VALUE);
+    runSteps(-1);
+
+    assertThat(cluster.storeServers)
+        .anyMatch(store -> store.getCount("genlock.store.source.copies") > 0);
+  }
+
+  private void configure(long seed) {
     random = new SplittableRandom(seed);
     hasHeads = seed % 2 == 0;
     shopRetention = "32s";
-    startEventCluster(3 + random.nextInt(3), formatViews(20));
-    openGeneration(20);
-    int restoreStep = 20 + random.nextInt(40);
+  }
+
+  private void runSteps(int restoreStep) {
     for (int step = 0; step < 60; step++) {
       if (step == restoreStep) {
         restoreBackup();

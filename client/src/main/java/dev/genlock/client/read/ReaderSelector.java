@@ -56,12 +56,8 @@ final class ReaderSelector {
     KeyLookup[] remaining = new KeyLookup[lookups.length];
     int remainingCount = 0;
     for (KeyLookup lookup : lookups) {
+      lookup.readers = selectReaderSet(call, lookup.readers, nowNanos);
       lookup.candidates = selectHealthiest(call, lookup.readers, worstHealth, nowNanos);
-      ReaderSet fallback = lookup.readers.fallback;
-      if (lookup.candidates.length == 0 && fallback != null) {
-        lookup.readers = fallback;
-        lookup.candidates = selectHealthiest(call, fallback, worstHealth, nowNanos);
-      }
       if (lookup.candidates.length > 0) {
         remaining[remainingCount++] = lookup;
       }
@@ -92,7 +88,7 @@ final class ReaderSelector {
   boolean canAssignAnyKey(
       ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
     for (KeyLookup lookup : lookups) {
-      ReaderSet readers = call.getPlan().getReaderSet(lookup);
+      ReaderSet readers = selectReaderSet(call, call.getPlan().getReaderSet(lookup), nowNanos);
       if (selectHealthiest(call, readers, worstHealth, nowNanos).length > 0) {
         return true;
       }
@@ -133,6 +129,25 @@ final class ReaderSelector {
       balancer.recordRead(fewest, best, nowNanos);
     }
     return best;
+  }
+
+  /**
+   * Returns the fallback of {@code readers} if those are all tried or suspect, and it is better.
+   */
+  private ReaderSet selectReaderSet(ReadCall call, ReaderSet readers, long nowNanos) {
+    if (readers.fallback == null) {
+      return readers;
+    }
+    LinkHealth health = findBestHealth(call, readers, nowNanos);
+    return !health.isBetterThan(LinkHealth.TRIED)
+            && findBestHealth(call, readers.fallback, nowNanos).isBetterThan(health)
+        ? readers.fallback
+        : readers;
+  }
+
+  private LinkHealth findBestHealth(ReadCall call, ReaderSet readers, long nowNanos) {
+    NodeLink[] links = selectHealthiest(call, readers, LinkHealth.UNUSABLE, nowNanos);
+    return links.length == 0 ? LinkHealth.UNUSABLE : getHealth(call, links[0], nowNanos);
   }
 
   private NodeLink[] selectHealthiest(
