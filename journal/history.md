@@ -38,12 +38,15 @@ One run on a shared 32-core AMD EPYC machine at a load average of about 55, so o
 
 No gap arose until the node was stopped for 5 s. Then 21 shard logs had been checkpointed past its position. The log of a small node holds 256 MiB, and the entries that a primary keeps in memory a sixty-fourth of its heap for each loop. Making checkpoints wait would let the history fill a store's disk, so the gap is reported instead.
 
+That run's write p99 was infinite, on saturated processors and without a control. So `bench worker` later offered 150,000 rows/s for 14 s, alternately with the node running and stopped for 8 s, at a load average of about 45.
+The write p99 was 36.9, 35.1 and 24.5 ms with the node running, and 38.4, 30.3 and 27.7 ms with the pause. Each pause left gaps.
+
 Not profiled. One file per table and flush is the likely fixed cost: 220 active tables made about 100 files a second, and the node took 0.2 to 0.3 cores at 1,000 rows/s. One file for all tables would remove that, but needs ranged reads.
 
 ## Tests
 
 `HistoryEndToEndTest` takes serving as its oracle. Its first version expected a gap because an erasure had purged the logs. That passed once and then failed, since the primaries still had the entries in memory and no gap arose. It now reshards while the node is down. That keeps its assertions, but its gap is between two shards, so `FeatureLogEndToEndTest` restarts the store to force one within a shard.
 
-Two runs with `-Dgenlock.history.rounds=10` and the seeds 2 and 3 passed, as did one with `-Dgenlock.history.caches=delayed`. The node is not in the simulator, because it uses threads and real files. No test crosses it with `shard recover`. In one run by hand with lost writes, 20 labels before and after the recovery equalled serving.
+Two runs with `-Dgenlock.history.rounds=10` and the seeds 2 and 3 passed, as did one with `-Dgenlock.history.caches=delayed`. The node is not in the simulator, because it uses threads and real files. No test crosses it with `shard recover`. In one scripted run with lost writes, 20 labels before and after the recovery equalled serving.
 
 A node that was paused during a takeover and an `erase --wait` wrote its buffer, with the erased key, when it resumed. A fenced node now deletes the files that no index lists.
