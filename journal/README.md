@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Roofline of a read and a write](roofline.md)
 - [TLS, tokens and limits](security.md)
 - [Setting up Valkey as the peer](valkey-peer.md)
+- [Where the time of a dense read goes, on one machine](where-the-time-goes.md)
 
 ## The registry
 
@@ -50,7 +51,6 @@ Each file records one design decision: the problem, the options with their measu
 - [A mass rollout that reads do not notice](mass-rollout.md)
 - [One comparison of keys that the registry does not store](memoryless-comparison.md)
 - [Rates of missing values, and explanations](read-statistics.md)
-- [Watched promotions](promotion-watches.md)
 - [What rollouts cost reads](rollout-cost.md)
 - [Stated intervals instead of inferred continuity](stated-intervals.md)
 
@@ -60,6 +60,7 @@ Each file records one design decision: the problem, the options with their measu
 - [The cost of caches on 48 nodes](cache-fan-out.md)
 - [Caches on hundreds of nodes: images, joins and snapshots](cache-membership.md)
 - [What release 0.1.0 served on many machines](capacity-of-0.1.0.md)
+- [Forwarders and cells](cells.md)
 - [Changing the cluster while it serves](cluster-changes.md)
 - [Delayed replicas and today's caches on small machines](delayed-replicas-on-small-machines.md)
 - [Delayed replicas](delayed-replicas.md)
@@ -88,7 +89,6 @@ Each file records one design decision: the problem, the options with their measu
 - [Replace loads and rollbacks in the registry](data-changes.md)
 - [Data versions as files](data-version-files.md)
 - [Data versions in the shards](data-versions.md)
-- [Value checks of loads, and last reads of features](value-checks.md)
 - [Log and checkpoints, not RocksDB](disk-format.md)
 - [The erase command](erasure.md)
 - [Admitting work by measured memory](memory-admission.md)
@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Reads from Python](python-reads.md)
 - [Batching reads, and stalls from the JIT](read-batching.md)
 - [What limits dense capacity](read-capacity.md)
+- [The cost of a vector in a read loop](read-loop-cost.md)
 - [Tuning the read path](read-path.md)
 - [Computing features on read](read-time-evaluation.md)
 - [Which nodes a client reads from](reader-subsets.md)
@@ -127,10 +128,13 @@ Each file records one design decision: the problem, the options with their measu
 
 - [One library for windowed aggregates](aggregate-library.md)
 - [An independent test of windowed aggregates](aggregate-testing.md)
+- [Events under load](event-capacity.md)
 - [Event sources in the catalog, and their watermarks](event-sources.md)
 - [Events in the store](event-tables.md)
 - [Bounding the cost of expressions](expression-cost.md)
 - [Expression dialects](expression-dialects.md)
+- [Feature logs, skew and drift](feature-logs.md)
+- [The history node](history.md)
 - [Request views](request-views.md)
 - [The point-in-time join](training-join.md)
 - [The speed of a training set](training-speed.md)
@@ -140,6 +144,7 @@ Each file records one design decision: the problem, the options with their measu
 ## Loading and streaming
 
 - [Change streams](change-streams.md)
+- [S3, Delta Lake and Iceberg](data-locations.md)
 - [Reading files for a load](file-loading.md)
 - [Accounting for every file and record](input-accounting.md)
 - [Which files of a job's output are rows](job-output.md)
@@ -147,7 +152,9 @@ Each file records one design decision: the problem, the options with their measu
 - [Kafka ingestion](kafka-ingestion.md)
 - [Ordering Kafka records with equal event times](kafka-ordering.md) (superseded)
 - [A Kafka record's position is a function of the record](kafka-record-position.md)
+- [Decoding Kafka records in parallel](kafka-speed.md)
 - [The primary refuses a record of a second partition](partition-tags.md)
+- [Value checks of loads, and last reads of features](value-checks.md)
 
 ## Testing
 
