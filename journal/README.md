@@ -17,6 +17,7 @@ Each file records one design decision: the problem, the options with their measu
 - [The figures on one machine, and two reverts](one-machine-figures.md)
 - [Roofline of a read and a write](roofline.md)
 - [TLS, tokens and limits](security.md)
+- [How the benchmark finds where the time goes](time-breakdown.md)
 - [Setting up Valkey as the peer](valkey-peer.md)
 - [Where the time of a dense read goes, on one machine](where-the-time-goes.md)
 
@@ -50,6 +51,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Comparing source generations](generation-comparison.md)
 - [A mass rollout that reads do not notice](mass-rollout.md)
 - [One comparison of keys that the registry does not store](memoryless-comparison.md)
+- [Watched promotions](promotion-watches.md)
 - [Rates of missing values, and explanations](read-statistics.md)
 - [What rollouts cost reads](rollout-cost.md)
 - [Stated intervals instead of inferred continuity](stated-intervals.md)
@@ -99,6 +101,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Removing keys from row tables](row-removal.md)
 - [Off-heap row tables](row-tables.md)
 - [Several shard loops, and what a node does with idle processors](shard-loops.md)
+- [A load's rows are written once](staged-files.md)
 - [Storing each value once](store-each-value-once.md)
 - [Bytes per row, and a store's resident memory](store-memory.md)
 - [Torn writes and failed syncs](torn-writes.md)

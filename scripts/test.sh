@@ -15,14 +15,13 @@ install_python_tools
 python=$PYTHON
 
 run_java_checks() {
-  install_java_test_tools
   "$python" tools/check-mutations --patterns-only
   rm -rf ./*/target/surefire-reports
   # Independent modules are built and tested together, one for each 8 cores.
   ./mvnw -B -T 0.125C verify
 }
 
-run_python_checks() {
+check_python_messages() {
   local generated=.build/generated-python
   mkdir -p "$generated"
   scripts/generate-python-protobuf.sh "$generated"
@@ -30,6 +29,9 @@ run_python_checks() {
     echo "error: the Python messages are out of date; run scripts/generate-python-protobuf.sh" >&2
     exit 1
   fi
+}
+
+run_python_checks() {
   "$python" -m ruff check
   "$python" -m ruff format --check
   "$python" -m mypy --strict tools/extremes
@@ -37,6 +39,18 @@ run_python_checks() {
   "$python" tools/extremes --seed 1 --duration 30 --workers 4
 }
 
-[[ $part == python ]] || run_java_checks
-[[ $part == java ]] || run_python_checks
+[[ $part == python ]] || install_java_test_tools
+[[ $part == java ]] || check_python_messages
+if [[ $part == all ]] && (($(nproc) >= 16)); then
+  # The first Java modules leave most cores idle. The build precedes them, so that one Maven downloads at a time.
+  ./genlock --version
+  run_python_checks >.build/python-checks.log 2>&1 &
+  python_pid=$!
+  trap 'wait; cat .build/python-checks.log' EXIT
+  run_java_checks
+  wait "$python_pid"
+else
+  [[ $part == python ]] || run_java_checks
+  [[ $part == java ]] || run_python_checks
+fi
 [[ $part == python ]] || "$python" tools/list-skipped-tests ./*/target/surefire-reports/*.xml
