@@ -18,7 +18,6 @@ import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistrySettings;
 import dev.genlock.registry.server.RegistrySupervisor;
 import dev.genlock.store.node.StoreNodeSettings;
-import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.server.StoreServer;
 import dev.genlock.store.server.StoreSettings;
 import dev.genlock.store.server.WarmupSettings;
@@ -90,7 +89,6 @@ public final class ServerCommand implements Callable<Integer> {
   }
 
   private RunningNode startRegistry() {
-    ThreadPriority.setProcessPriority(ThreadPriority.Role.REGISTRY);
     RegistrySettings settings =
         new RegistrySettings(
             new RegistryNodeSettings(
@@ -103,8 +101,7 @@ public final class ServerCommand implements Callable<Integer> {
             options.formatsDirectory(),
             options.vouchForDisk,
             options.getRollbackWindow(),
-            credentials,
-            () -> ThreadPriority.setPriority(ThreadPriority.Role.REGISTRY_WORKER));
+            credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     RegistrySupervisor server = RegistrySupervisor.start(settings, meters);
     MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady);

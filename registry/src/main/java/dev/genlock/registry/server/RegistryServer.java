@@ -49,7 +49,15 @@ public final class RegistryServer implements AutoCloseable {
   private final EventLoop loop;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
-  private final Map<WorkQueue, ExecutorService> background;
+  private final Map<WorkQueue, ExecutorService> background =
+      Maps.toMap(
+          List.of(WorkQueue.values()),
+          queue ->
+              Executors.newSingleThreadExecutor(
+                  Thread.ofPlatform()
+                      .name("genlock-registry-" + queue.name().toLowerCase(Locale.ROOT))
+                      .daemon()
+                      .factory()));
   private final ExecutorService imageEncoder =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("genlock-registry-image").daemon().factory());
@@ -64,7 +72,6 @@ public final class RegistryServer implements AutoCloseable {
       PreviousRelease.checkAvailable();
     }
     this.network = network;
-    background = Maps.toMap(List.of(WorkQueue.values()), queue -> createWorker(queue, settings));
     loop = network.createLoop("genlock-registry");
     network.setUncaughtExceptionHandler((_, error) -> fail(error));
     RegistryNodeSettings nodeSettings = settings.node();
@@ -91,19 +98,6 @@ public final class RegistryServer implements AutoCloseable {
             network,
             log,
             createCatalog);
-  }
-
-  private static ExecutorService createWorker(WorkQueue queue, RegistrySettings settings) {
-    return Executors.newSingleThreadExecutor(
-        task ->
-            Thread.ofPlatform()
-                .name("genlock-registry-" + queue.name().toLowerCase(Locale.ROOT))
-                .daemon()
-                .unstarted(
-                    () -> {
-                      settings.initializeWorker().run();
-                      task.run();
-                    }));
   }
 
   /** Binds the service port and returns. The node joins the other registry nodes afterwards. */

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  *     node vote without hearing from the other voters first
  * @param rollbackWindow how long the generations of a rollback target stay pinned
  * @param credentials null for a node without TLS
- * @param initializeWorker runs first on each thread that plans or executes changes
  */
 public record RegistrySettings(
     RegistryNodeSettings node,
@@ -28,8 +27,7 @@ public record RegistrySettings(
     boolean format,
     boolean vouchForDisk,
     Duration rollbackWindow,
-    @Nullable NodeCredentials credentials,
-    Runnable initializeWorker) {
+    @Nullable NodeCredentials credentials) {
   /** Creates settings with the default rollback window and without TLS. */
   public RegistrySettings(
       RegistryNodeSettings node,
@@ -44,20 +42,12 @@ public record RegistrySettings(
         format,
         vouchForDisk,
         ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW,
-        null,
-        () -> {});
+        null);
   }
 
   /** Returns the settings of a later start, for which the operator has not vouched. */
   RegistrySettings withoutVouching() {
     return new RegistrySettings(
-        node,
-        consensusPort,
-        dataDirectory,
-        format,
-        false,
-        rollbackWindow,
-        credentials,
-        initializeWorker);
+        node, consensusPort, dataDirectory, format, false, rollbackWindow, credentials);
   }
 }

@@ -15,16 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets the threads that serve reads and commit writes outrank compilers, checkpoints and the
- * garbage collector. Those of the commit path outrank the read loops in turn, which use all the
- * time that they get: a write passes through ten of them, and would wait for a time slice at each.
- * See journal/cpu-sharing.md and journal/where-the-time-goes.md.
+ * garbage collector. Those of the commit path also get short time slices, with which they preempt a
+ * read loop when they wake. See journal/cpu-sharing.md.
  *
  * <p>With one processor the order is reversed. Replication then runs in short slices at the default
  * priority, so that reads, and any process that carries their packets, run between the slices. See
@@ -40,16 +38,10 @@ public final class ThreadPriority {
   public enum Role {
     /** Saturating reads leave the protocol loop a third of a single processor. */
     READ_LOOP(-10, 0, -3, 100_000),
-    PROTOCOL_LOOP(-15, 1_000_000, 0, 300_000),
-    LOG_WRITER(-15, 100_000, 0, 100_000),
+    PROTOCOL_LOOP(-10, 1_000_000, 0, 300_000),
+    LOG_WRITER(-10, 100_000, 0, 100_000),
     /** The JVM's thread that stops all others for a phase of a collection, and resumes them. */
-    SAFEPOINT(-15, 100_000, -3, 100_000),
-    /**
-     * A registry node, whose leases and epochs reads wait for. It may share a store's processors.
-     */
-    REGISTRY(-10, 0, 0, 0),
-    /** Plans and executes a change, which takes a second for all deployments. */
-    REGISTRY_WORKER(0, 0, 0, 0),
+    SAFEPOINT(-10, 100_000, -3, 100_000),
     /** Work that no read waits for. */
     BACKGROUND(10, 0, 10, 0);
 
@@ -64,7 +56,6 @@ public final class ThreadPriority {
   }
 
   private static final String SAFEPOINT_THREAD_NAME = "VM Thread";
-  private static final String COMPILER_THREAD_NAME_PART = " Compiler";
 
   // The layout of struct sched_attr.
   private static final int ATTRIBUTES_SIZE = 48;
@@ -95,32 +86,23 @@ public final class ThreadPriority {
 
   /** Gives the calling thread the priority of {@code role}, as far as allowed. */
   public static void setPriority(Role role) {
-    setPriority(0, Thread.currentThread().getName(), role, SCHED_FLAG_RESET_ON_FORK);
+    setPriority(0, Thread.currentThread().getName(), role);
   }
 
   /** Gives the JVM's safepoint thread its priority, because every loop waits for that thread. */
   public static void setSafepointPriority() {
-    setPriorities(SAFEPOINT_THREAD_NAME::equals, Role.SAFEPOINT, SCHED_FLAG_RESET_ON_FORK);
-  }
-
-  /** Gives all threads but the compilers the priority of {@code role}. Later threads inherit it. */
-  public static void setProcessPriority(Role role) {
-    setPriorities(name -> !name.contains(COMPILER_THREAD_NAME_PART), role, 0);
-  }
-
-  private static void setPriorities(Predicate<String> isSelected, Role role, long flags) {
     if (CALL_NUMBER == 0) {
       return;
     }
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
-        String name = readThreadName(thread);
-        if (name != null && isSelected.test(name)) {
-          setPriority(Long.parseLong(thread.getFileName().toString()), name, role, flags);
+        if (SAFEPOINT_THREAD_NAME.equals(readThreadName(thread))) {
+          long threadId = Long.parseLong(thread.getFileName().toString());
+          setPriority(threadId, SAFEPOINT_THREAD_NAME, Role.SAFEPOINT);
         }
       }
     } catch (IOException e) {
-      LOG.info("cannot list the threads for priority {}: {}", role, e.toString());
+      LOG.info("cannot find thread {}: {}", SAFEPOINT_THREAD_NAME, e.toString());
     }
   }
 
@@ -138,12 +120,12 @@ public final class ThreadPriority {
    *
    * @param threadId the kernel's, or 0 for the calling thread
    */
-  private static void setPriority(long threadId, String threadName, Role role, long flags) {
+  private static void setPriority(long threadId, String threadName, Role role) {
     if (CALL_NUMBER == 0) {
       return;
     }
     int nice = role.nice;
-    while (!trySetAttributes(threadId, nice, role.timeSliceNanos, flags) && nice < 0) {
+    while (!trySetAttributes(threadId, nice, role.timeSliceNanos) && nice < 0) {
       nice++;
     }
     if (nice != role.nice && LIMITED_ROLES.add(role)) {
@@ -155,13 +137,12 @@ public final class ThreadPriority {
   }
 
   /** Calls {@code sched_setattr}, for which older C libraries have no function. */
-  private static boolean trySetAttributes(
-      long threadId, int nice, long timeSliceNanos, long flags) {
+  private static boolean trySetAttributes(long threadId, int nice, long timeSliceNanos) {
     MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow("syscall");
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_SIZE, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_SIZE);
-      attributes.set(JAVA_LONG, FLAGS_OFFSET, flags);
+      attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
       attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSliceNanos);
       return (long) SYSCALL.invokeExact(function, CALL_NUMBER, threadId, attributes, 0L) == 0;
