@@ -58,6 +58,44 @@ The second commit also steers by [lost hedges](client-hedging.md#stores-that-sta
 The warm-up of 12 s was too short, as the second line shows, so the rollout met stores that were 94% busy. **It still misses 10 ms.** The slowest 1% now spend 24 to 43 ms in the network and the sockets,
 while 0.8 to 0.9 store threads per CPU wait for one.
 
+## Thread priorities
+
+At full size and 1,000,000 vectors/s, the rollout's window had read p99 of 80, 26 and 229 ms at 2e282585, and 27, 23 and 23 ms in 0.3.0.
+One suspect was 5ef1a417, which put the commit path at nice -15 and the registry at -10, with the read loops at -10. Tasks of 15 to 60 ms on a node loop then had three times a read loop's weight.
+
+c7072026 alternated with a revert of only those priorities, three times each, on an idle 32-core machine. `ps` confirmed the nice values in each run. No read or write failed in a measured window, and no answer was wrong.
+
+```sh
+./genlock bench --workload dense.yaml --set entities.customer.key_count=150000 --warmup 22 --duration 10 --rate 1000000,1000000 --json
+```
+
+| Window | Measure | Commit path -15, registry -10 | **Commit path -10, registry 0** |
+|---|---|---|---|
+| First mass rollout | Read p99, ms | 58.4, 28.7, 28.4 | 9.98, 9.2, 13.4 |
+| | The slowest 1% in the network and sockets, ms | 55, 41, 35 | 12, 10, 16 |
+| | Write p50, ms | 17.5, 14.5, 14.0 | 15.0, 15.3, 14.9 |
+| | Write p99, ms | 276, 272, 303 | 181, 391, 234 |
+| | Steal on the stores' CPUs; the clients', % | 2.0, 1.3, 0.6; 6.4, 3.5, 1.7 | 0.3, 0.3, 0.1; 0.7, 0.7, 0.3 |
+| Second, with another definition change | Read p99 | 23.2, 11.2, 12.1 | 6.2, 5.1, 6.7 |
+| | The slowest 1% in the network and sockets | 28, 13, 19 | 6, 5, 8 |
+| | Write p50 | 13.5, 11.7, 11.9 | 13.1, 13.1, 13.4 |
+| | Write p99 | 193, 95, 111 | 101, 84, 109 |
+| | Steal | 2.7, 0.3, 0.1; 6.4, 0.8, 0.3 | 0.1, 0.2, 0.1; 0.4, 0.4, 0.4 |
+
+**The revert is kept**: its read p99 is lower in every run of both windows. Write p50 is about 1 ms higher, except against the contended first run, and the ranges of write p99 overlap.
+
+- Steal favours the revert, in the first window of all three pairs. The last two pairs of the second window had under 1% on both sides, and read p99 still halved.
+- The commit path and the registry were not measured apart.
+- The full size, higher rates and 0.3.0 were not run. So this does not show that the priorities explain all of the 80 and 229 ms.
+- The raised priorities had [lowered write p50](where-the-time-goes.md#what-was-changed) from 23 to 28 ms to about 15 at 1,500,000 to 1,800,000 vectors/s, together with a cheaper read loop. That gain is probably lost in part.
+  A registry that shares saturated CPUs with stores can starve again.
+
+| Option not measured | Note |
+|---|---|
+| Keep the commit path at -15, and decode images off the node loop | It could keep both gains, but is a larger change. |
+| Pin each read loop to one CPU | It was best in [a model of the scheduler](where-the-time-goes.md#what-stands-in-the-way). |
+| Revert the compiler options, or the projectors in routes | Both columns have them, so their effect on a rollout is unknown. |
+
 ## Not built
 
 - Deferring the notice of a promotion to each client's next ping would spread the work, but delays a rollback by up to 500 ms. Six model loads on a core last about that long anyway.

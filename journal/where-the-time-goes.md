@@ -91,7 +91,7 @@ The parts of a read are from the benchmark's own report.
 
 Overloaded, the cluster answers 2.3 to 2.4M vectors/s, 40% of the limit. A read loop then takes 3.8 to 3.9 µs per vector, against 4.1 to 4.3 in 0.3.0, and the load process's loops 7.0. Both sides are then over 90% busy.
 
-**The window of the mass rollout is no better, and at 1,000,000/s it is worse than in 0.3.0.** It was already worse before these changes, in other runs. I do not know how much the new priorities or compiler options add.
+**The window of the mass rollout is no better, and at 1,000,000/s it is worse than in 0.3.0.** It was already worse before these changes, in other runs. The new priorities [raised its p99, and were reverted](mass-rollout.md#thread-priorities). What the compiler options add is not known.
 
 ## What stands in the way
 
