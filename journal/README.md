@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their measurements, and the choice. Figures are those of the time.
-[bugs/](bugs) has one file for each bug, under the name that the tests and [known issues](../docs/known-issues.md) use.
+[bugs/](bugs) has a file for each bug that was analysed on its own. [Known issues](../docs/known-issues.md) lists the open ones, some of which have a file of the same name.
 
 ## Design and method
 
@@ -11,8 +11,11 @@ Each file records one design decision: the problem, the options with their measu
 - [Console](console.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [What the new gate, row order and registry log cost](cost-of-the-0.4.0-redesigns.md)
+- [Restarts and readiness](deployment.md)
+- [The figures of release 0.4.0 on one machine](figures-of-0.4.0.md)
 - [The initial design and its evidence](initial-design.md)
 - [The launch script and the local cluster](launcher.md)
+- [Packages, record copies and the quick tests of 0.4.0](module-split-and-record-copies.md)
 - [Separating the product from its test tools](module-split.md)
 - [The figures on one machine, and two reverts](one-machine-figures.md)
 - [Roofline of a read and a write](roofline.md)
@@ -68,6 +71,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Delayed replicas](delayed-replicas.md)
 - [Deciding that a store node has failed](failure-detection.md)
 - [Latency under faults, restarts and overload](fault-latency.md)
+- [The run with 40M entities](full-size-data.md)
 - [One policy for shard counts and caches](keyspace-layout.md)
 - [The one-tenth model on real machines](one-tenth-model.md)
 - [Overload of the network](overload.md)
@@ -85,6 +89,7 @@ Each file records one design decision: the problem, the options with their measu
 ## Storage
 
 - [Archives on disk, and the purge after an erasure](archives-and-purges.md)
+- [The speed of a backfill](backfill-speed.md)
 - [Backup and restore](backup.md)
 - [Bounding entries, and evaluating expressions off the protocol loop](bounded-entries.md)
 - [A correction and the replay of future rows](correction-replays.md) (superseded)
@@ -166,11 +171,13 @@ Each file records one design decision: the problem, the options with their measu
 - [Checking replaced, corrected, expired and erased rows](data-checker.md)
 - [The exact checker of rows](exact-row-checker.md)
 - [Legal but extreme input](extreme-input.md)
+- [The independent fault check of 0.4.0](fault-check-of-0.4.0.md)
 - [An independent fault test of lease delegates, delayed replicas and shard loops](fault-test-of-delegates-and-delayed-replicas.md)
 - [Fault testing on real processes](fault-testing.md)
 - [Cluster bugs and bounds that stay as they are](open-cluster-bugs.md)
 - [Real files against an independent computation](real-data-check.md)
 - [An independent check of the log of outcomes](registry-fault-check.md)
+- [The regression cases on release 0.4.0](regression-cases-of-0.4.0.md)
 - [Simulation and the history checker](simulation.md)
 - [Five simulator seeds that fail in 0.2.0](simulator-seeds-of-0.2.0.md)
 - [Whether tests guard the branches on cluster version 3](version-branch-mutants.md)

@@ -5,7 +5,7 @@ cluster, or a limit refuses beforehand. **The goal is missed**, and read p99 is 
 
 ## Method
 
-`YearBenchmark` runs the real catalog on `FakeHost`: see docs/benchmarking.md. It times a new and an aged catalog alternately in one JVM, three times 50 changes each. The times are
+`YearBenchmark` runs the real catalog on `FakeHost`: see docs/internals/benchmarking.md. It times a new and an aged catalog alternately in one JVM, three times 50 changes each. The times are
 the CPU time of one thread, which also runs the background work and the fake stores. The machine had a load average of 40 to 70, and the same work varied by a factor of 2.5.
 "Restart" is only the decoding of the snapshot: no JVM start, log replay or store node. Views have three features and store no derived column; there is one keyspace of three shards.
 

@@ -84,7 +84,7 @@ acknowledges each reply separately. On 6 stores, 16 times the connections took a
 
 ## Changing the cluster under load
 
-These runs used [`genlock bench`](../docs/benchmarking.md#cluster-changes) on 12 vCPUs of one shared machine, 8 of them for all servers. The data is the 26M rows of `dense.yaml`, with
+These runs used [`genlock bench`](../docs/internals/benchmarking.md#faults-and-overload) on 12 vCPUs of one shared machine, 8 of them for all servers. The data is the 26M rows of `dense.yaml`, with
 10,000 written rows/s and a rollout every 15 s. **No read failed. With 600 clients, restarts and doubling miss 10 ms.**
 
 | Change | Time | Worst 10 s window's p99 in two runs, ms: 32 clients, 50,000 vectors/s | 600 clients, 20,000 vectors/s (1) | Longest write |
@@ -123,7 +123,7 @@ $bench $small --rate 5000 --set reads.client_count=32 --set cluster.server_core_
 
 ## Overload
 
-Store nodes [throttle reads and writes on a saturated network](../docs/overload.md#a-saturated-network). These runs have six stores, each capped at 8 Mbit/s with a queue
+Store nodes [throttle reads and writes on a saturated network](../docs/internals/flow-control.md#a-saturated-network). These runs have six stores, each capped at 8 Mbit/s with a queue
 of 2 s, and 900 clients with a read timeout of 2 s, all on 5 cores of a shared machine. The normal load is 1,000 vectors/s and 500 rows/s. Ranges cover three runs.
 
 | Offered | Answered vectors/s | Saved rows/s | Latency | Evictions |
@@ -151,7 +151,7 @@ p99 15 ms, and no rate met 10 ms. Without those writes, 125,000 vectors/s passed
 
 | | Commit 05efa01 |
 |---|---|
-| Stores | 48 in 3 zones, with **8 cores** each. They are few and large so that [one node answers a vector](../docs/registry.md#shard-counts-and-caches). |
+| Stores | 48 in 3 zones, with **8 cores** each. They are few and large so that [one node answers a vector](../docs/internals/registry.md#shard-counts-and-caches). |
 | Registry | 5 with 2 cores |
 | Reading clients | 3,000 processes: 2,999 on 913 machines with 1 core, without the optimizing compiler, and one that also made the rollouts |
 | Others | 32 writers with 1 core; 2 larger machines for the set-up, that process and the history checker |

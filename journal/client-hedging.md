@@ -74,10 +74,11 @@ On 151 machines, six of 36 stores lost 10 to 46% of their time to their hosts, a
 | Before | 12.8, 19.7; 12.6%; 1.017 | 11.8, 15.2; 1.021 |
 | A lost hedge raises the node's cost (`LostHedges`) | 7.4, 13.0; 2.1%; 1.006 | 12.3, 15.2; 1.022 |
 | The delay's multiple follows the client's rate, 1.1 at 80 reads/s | 6.9, 9.0; 5.5%; 1.054 | 7.8, 10.6; 1.070 |
+| It is that low only while half of the recent hedges win | 7.3, 10.8; not recorded | 8.1, 11.6; not recorded |
 
-Steering cannot help when all nodes stall alike, and the short delay cannot keep reads off a bad node, so both stay. The price is up to one needless message in 17 for a quiet client.
-`clientsKeepFewConnectionsAndLoadTheNodesEvenly` now has 1.027 messages per read, and its bound went from 1.01 to 1.06. From 900 reads/s the delay is what it was, so the collapse above cannot return through busy clients.
-Thousands of quiet clients near saturation would add those 6%; that was not measured.
+Steering cannot help when all nodes stall alike, and the short delay cannot keep reads off a bad node, so both stay. Without the last step, a quiet client on healthy nodes
+(`clientsKeepFewConnectionsAndLoadTheNodesEvenly`) sent 1.027 messages per read, and with it 1.001. The runs on processes below predate that step. From 900 reads/s the delay is what it was, so the collapse above cannot return through busy clients.
+Thousands of quiet clients near saturation would add up to 6% if their hedges win; that was not measured.
 
 Letting the balancer choose a preferred node among three readers failed `opensConnectionsOnDemandAndClosesIdleOnes`: a burst no longer spread. Those readers are only pinged.
 No choice of store helps a read whose own machine is stalled.

@@ -7,3 +7,14 @@
 | The same, when certificates are renewed | In that run, `credentials renew` and a restart of each store and the registry | The node continued. The source ended with 4,000 rows and no gap. |
 
 The leads about old exports and an older `--as-of` [were real](bugs/reloaded-export-ends-later-gap.md).
+
+## A search before release 0.4.0
+
+It took about 45 minutes, on real processes with one store node and a real broker. It found [a lost delete](bugs/delete-loses-to-earlier-row.md), [misread partition values](bugs/table-partition-values-misread.md),
+and a printed declaration that is refused until a future row's time, which the refusal now says.
+
+| Tried | Result |
+|---|---|
+| 27 scripted cases of rollbacks and corrections, with replace loads, data rollbacks, erasure, expiry, retirement and a reshard | Two rollbacks passed by design: after a correction of only the newer generation that keeps the event time, and after a row that is dated before an earlier declaration. |
+| Four minutes each of random plain and Debezium records against a table, with corrections, replace loads, data rollbacks, erasures, reshards, restarts and replays | No difference in about 1,400 steps |
+| A backup and restore under a Debezium stream, with later deletes and erasures, and then a truncation | The rows were right, and the printed remedies worked. |

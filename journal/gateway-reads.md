@@ -65,6 +65,42 @@ Only the last target is met, by returning views of one array instead of lists. C
 
 Python's own work is 22 µs per single read, so a faster encoder would gain little. The rest is four wake-ups against Valkey's two. In the gateway, sending and waiting now take about half of the samples, and packing 4%. TLS was not measured.
 
+## Large reads, and the limit of small ones
+
+**Profile of a single read**, on one saturated core of a loaded machine, without the compiler: sending the reply 15%, sending to the store 12%, waiting and receiving 9%, the HTTP codec 8%, packing 7%, and starting the
+Java read 4%. The surprise was 12% for Caffeine, which woke a pool thread to record the accesses of the reader caches. With eight loops, the kernel had 53%.
+
+**Roofline.** A closed-loop caller costs two sends, two receives and up to two waits, and in a virtual machine each send that wakes a thread is an interrupt between processors. At 36% of 60 µs, these alone take 22 µs,
+so the target of 25 µs needs requests that share their wake-ups. With 32 connections from one process that never sleeps, the loaded machine took 14 to 18 µs in the kernel and 29 to 35 µs outside it, at best.
+
+**Profile of 1,000 vectors**, 8.7 ms on the loaded machine: Python 1.5 ms, the store 2 ms, and the gateway 6 ms of CPU, part of it overlapping. The body of 32 KB was above the limit of `RepeatedReadHandler`, and Armeria,
+still in the first tier of the compiler, took about a third of the gateway's time. Copying took 13 ns per value. The reply's 600 KB and 8,000 lookups of 165 ns would allow about 2 ms.
+
+| Change | Own gain |
+|---|---|
+| The caches run their maintenance inline | Single reads: the first two rows of the next table |
+| `RepeatedReadHandler` takes bodies of up to 1 MiB, counts them against the transfer limit, and closes a connection whose body stalls | About 1.5 ms of gateway CPU for 1,000 vectors, from two profiles |
+| `ColumnCopier` copies the rows without nulls in loops without branches | About 1.1 to 0.7 ms, from the same profiles |
+| The stores' compiler options instead of `PerMethodTrapLimit=0` | Not kept. After 80 s on one loaded core, a read took 74 µs against 44 µs; neither had finished compiling. |
+| The JVM's default trap limits | Not kept. One run gave 126 to 139 µs against 177 to 198 µs, but a first rollout would discard compiled code; see [read-batching.md](read-batching.md#deoptimization). |
+
+ac6c20c7 and the three kept changes ran alternately on a quiet machine with 32 cores, with the three kinds of measurement side by side on separate CPUs. The gateway's figure is the mean of the last three rounds of 3 s, with 16 callers and one core.
+
+| Figure | Before | After | Target |
+|---|---|---|---|
+| Gateway µs per single read | 63, 64, 73 | 61, 57, 64 | 25 |
+| With TLS and a token | 90, 85, 101 | 82, 80, 91 | 40 |
+| Python's p50, ms, 1 vector | 0.38, 0.37, 0.37 | 0.36, 0.35, 0.38 | |
+| 100 vectors | 0.81, 0.81, 0.89 | 0.76, 0.68, 0.79 | |
+| 1,000 vectors | 6.3, 6.2, 6.7 | 4.6, 4.5, 5.0 | |
+| The same over redis-py with hiredis, 1 vector | 1.75, 1.70, 1.62 | 1.65, 1.78, 1.64 | 1.25 |
+| 100 vectors | 0.63, 0.62, 0.60 | 0.60, 0.54, 0.54 | 0.5 |
+| 1,000 vectors | 0.50, 0.71, 0.54 | 0.42, 0.52, 0.48 | 0.33 |
+| `to_numpy` of 500 vectors with two embeddings, ms; its code did not change | 0.48, 0.42, 0.71 | 0.57, 0.63, 0.75 | 1 |
+
+The gain for single reads is no larger than the range of the old runs, although every pair shows it. For one vector, Python's own 0.18 ms are already 0.85 times the peer's whole read, and the second round trip remains.
+For 1,000, the store, the gateway and Python work one after the other. A streamed reply would overlap them, but needs another wire format.
+
 ## Against Feast
 
 `docs/feast.md` has the figures per CPU second. Feast ran with what its documentation advises and 0.59 offers: 2 x cores + 1 workers, a long registry TTL with the

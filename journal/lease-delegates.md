@@ -64,6 +64,7 @@ It passed 20,000 seeds before any code was written, and 10,000 with the two rule
 
 Ten minutes without a registry ran only with `small.yaml` at 3,000 vectors/s, on a machine with a load average of up to 78. Every read succeeded, none was wrong, and the longest write took 490 ms.
 Window p99 was 11 to 526 ms before the kill and 4 to 51 ms after it, so that run says nothing about latency.
+At 15c9f30b, `small.yaml` at 5,000 vectors/s ran for ten minutes with each of the three faults, at a load average of about 60. No measured read failed, none was wrong, and the longest write took 2.0 s. The worst windows had p99 of 65 to 207 ms.
 
 `genlock verify` with the three outages, partitions, kills and isolations found no violation in two runs, of 558,756 and 662,716 calls. No read or write failed in any outage that ran alone.
 The first run, on the overloaded machine, **failed** for 8 reads that timed out in the 12 s after an isolated store node had returned. Two elections without a fault followed, so I suspect starvation, and did not prove it.

@@ -37,7 +37,7 @@ All three are of `94810edc`, before the reverts, and reached a timeout that I ha
 
 What follows is the performance page of 0.1.0. Its rows on write p99, replace and retention come from later commits, before each value was stored once.
 
-The figures come from `genlock bench` ([method](../docs/benchmarking.md)) without TLS, on virtual machines with 32 AMD EPYC vCPUs: 3 registry and 6
+The figures come from `genlock bench` ([method](../docs/internals/benchmarking.md)) without TLS, on virtual machines with 32 AMD EPYC vCPUs: 3 registry and 6
 store nodes on 12 of them, and the clients on 20. Unless stated, 100,000 rows/s are written, a definition changes every 15 s, and all 1,200
 deployments are promoted and rolled back once per run. Every answer is checked, and none was wrong.
 
@@ -126,7 +126,7 @@ Shared host with 8 to 12 client CPUs, unless stated. Only the rows on write p99,
 | Store CPU in the window of that promotion and rollback | Within 10% of the others | From 2% less to 8% more (1) |
 | p99 in that window | Within 10% | **3 to 50% higher**, which is at most 1.1 ms (1) |
 | Memory per row and replica | Values + 32 bytes | 87 bytes for encoded rows that average 69 with their key |
-| Restart of a node with 50M rows under 250,000 vectors/s | 30 s, no spike | A reader of all its shards after 26.0 s; from the kill on, no 2 s window had p99 above 3.6 ms (warm page cache). [Storage](../docs/storage.md) has the worst case. |
+| Restart of a node with 50M rows under 250,000 vectors/s | 30 s, no spike | A reader of all its shards after 26.0 s; from the kill on, no 2 s window had p99 above 3.6 ms (warm page cache). [Storage](../docs/internals/storage.md) has the worst case. |
 
 (1) Steady host, six runs at 250,000 and 600,000 vectors/s, before commit fe7cf5d.
 

@@ -6,7 +6,7 @@ On 15 stores capped at 12 Mbit/s, excess reads starved writes for 30 to 40 s, an
 [Congestion](failure-detection.md#congestion). Leases, commits and replies share each link's queues, and only the clients limited anything.
 
 `capped.yaml` reproduces both on 5 cores of a busy shared machine: 6 stores behind `tbf` at 8 Mbit/s with a queue of 2 s, BBR, and 900 clients.
-With 360 clients the old version recovered in 5 s. [Capacity](../docs/capacity.md#overload) has the commands.
+With 360 clients the old version recovered in 5 s. [capacity-of-0.1.0](capacity-of-0.1.0.md) has the commands.
 
 ## Result
 

@@ -43,5 +43,5 @@ On three registry and three store processes, 1,200 deployments were watched and 
 
 ## Open
 
-The counts of a store node are lost if it and the leader both restart. Clients could keep totals and the leader could deduplicate them by client, at the cost of one entry for each client and route in every poll.
+The counts of a store node are lost if it and the leader both restart, and the watch is then [inconclusive](bugs/watch-forgets-counts.md). Clients could keep totals and the leader could deduplicate them by client, at the cost of one entry for each client and route in every poll.
 The history checker sees row statuses but not those of features, so it cannot tell that a watch should have fired. Scripted tests check the counts.

@@ -99,3 +99,20 @@ The example uses a single-threaded random forest.
 An HTTP reply carries no request id, so processes that inherit one idle connection receive each other's vectors. The manual said to create clients in the worker,
 but nothing enforced it. Against an echo server, four workers forked after one read got 380 wrong replies in 800 requests (one run). The pool now compares
 the process id before each request and leaves inherited connections to the parent: 0 in 800. The gRPC channel still does not survive a fork, so the advice stays.
+
+## Other sizes, before the last changes of the read path
+
+Median milliseconds at other sizes, on 3 busy cores with an earlier commit, as the range over three rounds of `python python/benchmarks/read_latency.py --seconds 0.6`. Each read follows a `to_pandas`, and so finds the CPU's caches cold. HTTP is `/v1/vectors`
+until the reply's last byte, without parsing its JSON.
+
+| Features | Entities | `get_vectors` | `to_numpy` | `to_pandas` | HTTP |
+|---|---|---|---|---|---|
+| 8 | 1 | 0.6 to 0.9 | 0.03 to 0.05 | 0.37 to 0.7 | 0.5 to 0.7 |
+| 8 | 50 | 1.0 to 1.4 | 0.05 to 0.08 | 0.7 to 1.1 | 0.9 to 1.4 |
+| 8 | 500 | 2.1 to 3.2 | 0.08 to 0.14 | 0.9 to 1.4 | 2.8 to 4.0 |
+| 80 | 1 | 0.9 to 1.3 | 0.05 to 0.08 | 1.6 to 2.2 | 0.6 to 0.8 |
+| 80 | 50 | 1.0 to 2.0 | 0.05 to 0.13 | 1.6 to 2.9 | 1.9 to 2.4 |
+| 80 | 500 | 4.0 to 4.9 | 0.22 to 0.28 | 3.2 to 3.9 | 8.5 to 9.8 |
+| 800 | 1 | 1.4 to 2.0 | 0.09 to 0.13 | 11 to 14 | 1.1 to 1.4 |
+| 800 | 50 | 3.7 to 4.5 | 0.27 | 15 to 16 | 7.7 to 9.0 |
+| 800 | 500 | 18 to 25 | 1.0 to 1.8 | 19 to 24 | 57 to 73 |

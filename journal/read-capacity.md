@@ -90,7 +90,7 @@ after the release, in which the loops preempt that thread, so it overstates the 
 
 ## With the mass rollout
 
-443b8e8c then ran with the whole workload, once per rate. [Performance](../docs/performance.md#reads-and-writes) has the conditions. I chose the rates from the runs above, and **all were too high**.
+443b8e8c then ran with the whole workload, once per rate. [The earlier performance page](figures-of-0.4.0.md#reads-and-writes) has the conditions. I chose the rates from the runs above, and **all were too high**.
 
 | Workload | Wait, s | Genlock: thousands of vectors/s, and p99 in ms | Valkey |
 |---|---|---|---|

@@ -47,7 +47,7 @@ Three changes were measured only together with the rest: the warm-up that overla
 
 ## Where the time goes
 
-[storage](../docs/storage.md#measurements) has the times on 12 idle cores, beside 79ae4caa. They include the loader that reads its files once, and the parallel backup. Only the restart is near its target.
+[storage](../docs/internals/storage.md#measurements) has the times on 12 idle cores, beside 79ae4caa. They include the loader that reads its files once, and the parallel backup. Only the restart is near its target.
 The phases come from the busy cores in each quarter of a second, and from the logs. The limits are those of one disk at 1.07 GB/s written and 2.1 GB/s read, for three replicas.
 
 | Step | Time | Limit | Phases |

@@ -10,7 +10,7 @@ Only the chosen ones were built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Where | In the loader, before the first write. A dry run and a merge get the same check, and stores need no change. | In the primaries' merge. It would also cover replace loads through HTTP and `ReplaceLoad`, which now have no check. |
+| Where | In the loader, before the first write. A dry run and a merge get the same check, and stores need no change. | In the primaries' merge. It was added later for HTTP and `ReplaceLoad`; see [the bug](bugs/api-replace-skips-value-checks.md). |
 | The served side | The first pages of a scan, which follows the keys' hashes | A profile saved with each data version: it misses streamed rows, and no existing version has one |
 | Whether a column had values | The scan goes on until it finds one | The sample alone, which misses a rare column. The price is a whole scan for each replace in which a column stays empty. |
 | The load's sample | By row hash, for each column, so it is independent of the threads' order and full for a sparse column | The 256 rows for the memory estimate, which hold 2 values of a column that is 99% null |

@@ -71,7 +71,7 @@ The vCPUs waited 208, 43 and 36 s for the host before, and 2 to 4 s after, which
 
 ## After (2e282585)
 
-Full size again, three runs, alternating with release 0.3.0; [Performance](../docs/performance.md#reads-and-writes) has that comparison. Each rate ran for one window of 10 s with the mass rollout, so the latencies do not compare with the first table.
+Full size again, three runs, alternating with release 0.3.0; [The earlier performance page](figures-of-0.4.0.md#reads-and-writes) has that comparison. Each rate ran for one window of 10 s with the mass rollout, so the latencies do not compare with the first table.
 The parts of a read are from the benchmark's own report.
 
 | Offered vectors/s | 1,000,000 | 1,400,000 | 1,700,000 |

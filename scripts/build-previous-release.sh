@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the registry jars of release 0.3.0 from the git history into .build/previous-release/lib,
-# unless they are there. A node replays older logs with them; see docs/registry.md.
+# unless they are there. A node replays older logs with them; see docs/internals/registry.md.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 

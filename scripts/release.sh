@@ -20,7 +20,10 @@ cp "$distribution"/tools/genlock-harness-*.jar "$staging/tools"
 ln -s bin/genlock "$staging/genlock"
 tar -c --exclude=__pycache__ examples python/{pyproject.toml,src} | tar -x -C "$staging"
 # Adds what the docs link to, such as feature_service.proto. A dead link fails the release.
-grep -ohP '\]\(\.\./\K[^)#]+' docs/*.md | sort -u | xargs cp -r --parents -t "$staging"
+{
+  grep -ohP '\]\(\.\./\K[^)#]+' docs/*.md
+  grep -ohP '\]\(\.\./\.\./\K[^)#]+' docs/internals/*.md || true
+} | sort -u | xargs cp -r --parents -t "$staging"
 ./mvnw -B -q -Dquick -Dmaven.test.skip -Dmaven.install.skip -pl client -am deploy \
   "-DaltDeploymentRepository=release::file://$staging/maven"
 

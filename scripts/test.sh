@@ -1,13 +1,21 @@
 #!/usr/bin/env bash
 # Runs all tests and checks. With the argument "java" or "python", it runs only that part.
 # It installs its tools under .build. PYTHON names an interpreter that already has the Python ones.
+# With "--quick" it installs nothing, and runs the Java tests except those of the modules simulator
+# and e2e, and those with the tag "slow".
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 part=${1:-all}
-if [[ ! $part =~ ^(all|java|python)$ ]]; then
-  echo "usage: scripts/test.sh [java|python]" >&2
+if [[ ! $part =~ ^(all|java|python|--quick)$ ]]; then
+  echo "usage: scripts/test.sh [java|python|--quick]" >&2
   exit 2
+fi
+
+if [[ $part == --quick ]]; then
+  # A separate directory, so that a full build does not reuse classes that no linter has checked.
+  exec ./mvnw -B -T 0.5C -Dquick -DskipTests=false -DforkCount=2 -DexcludedGroups=slow \
+    -Dbuild.subdirectory=target/quick -pl '!simulator,!benchmarks,!e2e' test
 fi
 
 source scripts/install-test-tools.sh

@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert. Name the scrape job "genlock".
+# docs/monitoring.md says what to do about each alert. Name the scrape job "genlock".
 groups:
   - name: genlock
     rules:
@@ -64,9 +64,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A rollback of {{ $labels.deployment }} would be refused: {{ $labels.reason }}"}
       - alert: GenlockWatchExceeded
-        expr: max by (deployment, state) (genlock_deployment_watch{state=~"ROLLED_BACK|ROLLBACK_REFUSED"}) > 0
+        expr: max by (deployment, state) (genlock_deployment_watch{state=~"ROLLED_BACK|ROLLBACK_REFUSED|INCONCLUSIVE"}) > 0
         labels: {severity: warning}
-        annotations: {summary: "The last promotion of {{ $labels.deployment }} served too many missing values: {{ $labels.state }}"}
+        annotations: {summary: "The last promotion of {{ $labels.deployment }} did not pass its watch: {{ $labels.state }}"}
       - alert: GenlockStaleRateHigh
         expr: >
           sum(rate(genlock_gateway_read_stale_rows_total[5m]))

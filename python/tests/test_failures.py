@@ -109,7 +109,7 @@ def test_lost_gateway_makes_a_read_unavailable_and_a_write_unknown(gateway):
 
 
 @pytest.mark.parametrize(
-    ("extra_columns", "key", "expected_advice"),
+    ("extra_columns", "key", "expected_hint"),
     [
         ({}, None, "has no idempotency_key, so a repeat is a new write"),
         ({}, "batch", "retry with idempotency_key='batch'"),
@@ -117,12 +117,12 @@ def test_lost_gateway_makes_a_read_unavailable_and_a_write_unknown(gateway):
     ],
 )
 def test_write_with_an_unknown_outcome_says_how_to_repeat_it(
-    gateway, extra_columns, key, expected_advice
+    gateway, extra_columns, key, expected_hint
 ):
     with genlock.connect(gateway.url) as client:
         gateway.server.stop(None).wait()
 
-        with pytest.raises(genlock.GenlockError, match=expected_advice):
+        with pytest.raises(genlock.GenlockError, match=expected_hint):
             client.write_rows("source@1", {"key": [1]} | extra_columns, idempotency_key=key)
 
 

@@ -10,7 +10,7 @@ def create_mutation(name: str, class_name: str, original: str, changed: str, tes
 MUTATIONS = [
     Mutation(
         "speculative-row-of-an-old-state",
-        [("WaitingDecoder", "prepared.decoderState() == decoder.getState()", "true")],
+        [("ParallelDecoder", "prepared.decoderState() == getState()", "true")],
         "ingest",
         "RecordOrderTest",
     ),

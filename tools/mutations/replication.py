@@ -120,7 +120,7 @@ MUTATIONS = [
             ),
         ],
     ),
-    Mutation("term-match", [("replication/ShardLog", "&& getTerm(index) == term", "")]),
+    Mutation("term-match", [("ShardLog", "&& getTerm(index) == term", "")]),
     Mutation(
         "pending-row-query",
         [
@@ -253,7 +253,7 @@ MUTATIONS = [
     ),
     Mutation(
         "fsync-wait",
-        [("replication/ShardLog", "hasDisk() ? storedIndex : getLastIndex()", "getLastIndex()")],
+        [("ShardLog", "hasDisk() ? storedIndex : getLastIndex()", "getLastIndex()")],
     ),
     Mutation(
         "fsync-call",
@@ -298,7 +298,7 @@ MUTATIONS = [
     ),
     Mutation(
         "missed-row-gate",
-        [("KeyGate", "refusals.addAll(judgeResult(target));", "")],
+        [("KeyGate", "refusals.addAll(evaluateResult(target));", "")],
     ),
     Mutation("lagging-source-gate", [("Gates", "checkContinuity(view, features, refusals);", "")]),
     Mutation(
@@ -382,7 +382,7 @@ MUTATIONS = [
         "registry",
         "WriterContinuityTest#delayedCopyOfACheckpointDoesNotReplaceALaterOne",
     ),
-    Mutation("stream-reserve", [("MemoryGuard", "|| isLastinglyFull()", "|| true")]),
+    Mutation("stream-reserve", [("MemoryGuard", "|| isFullBeyondTimeout()", "|| true")]),
     Mutation(
         "reshard-restart",
         [("ReshardParticipant", "|| !writer.exporter.exportsTo(reshard.idleShardIds())", "")],

@@ -1,4 +1,4 @@
-"""The asyncio client, which the blocking client also runs. That one documents the methods."""
+"""The asyncio client, which the blocking client also runs."""
 
 import os
 import time
@@ -146,6 +146,23 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> WriteResult:
+        """Writes rows, and returns their count and ``superseded_row_count`` once all are saved.
+
+        One invalid row fails the call before any is written. After another failure some rows may
+        be saved: repeat the call, with its ``idempotency_key`` unless all have ``_created_time``.
+
+        Args:
+            source: A source generation, as in ``restaurant_stats@1``.
+            rows: The keys, the timestamp field and all columns, and optionally ``_delete`` and
+                ``_created_time``. None, NaN, NaT and ``pd.NA`` are null. Times without a zone
+                are UTC.
+            revision: Required if the source generation declares one.
+            overwrite: Makes it a correction, whose rows replace the stored ones whatever their
+                event times. It is recorded in the history.
+            idempotency_key: A repeated call with the same key undoes no later write. Default:
+                random for a correction, whose error names it, and otherwise none.
+            timeout: In seconds, for each request of up to 4 MiB.
+        """
         return await write_rows(
             self._connection,
             source,
@@ -168,6 +185,21 @@ class AsyncClient:
         dry_run: bool = False,
         **options: Unpack[LoadOptions],
     ) -> LoadResult:
+        """Loads files or a frame into a source generation, and seals the load.
+
+        It runs ``genlock load``, from ``GENLOCK_COMMAND`` or ``PATH``, which must reach the store
+        nodes. Each of the result's ``warnings`` is also issued as a Python warning.
+
+        Args:
+            data: A file, a directory, a glob, an ``s3://`` location, a list of these, or a frame.
+            mode: ``replace`` switches to the rows as a full snapshot, all or nothing.
+            as_of: When the snapshot was taken. Default: its newest event time.
+            max_null_fraction: Refuses the load if more than this share of a column is null.
+                Default: refuses a replace in which a column that had values has none.
+            max_delete_fraction: Refuses a replace that deletes more of the fresh rows.
+                Default: 0.5.
+            dry_run: Compares the values with the served ones, and writes nothing.
+        """
         named_options = {
             "mode": mode,
             "as_of": as_of,
@@ -187,11 +219,21 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_ERASE_TIMEOUT,
     ) -> Erasure:
+        """Removes every row of the keys, and returns once no read sees them. It needs ``admin``.
+
+        Args:
+            keys: By entity name, as in ``{"customer": [17, 42]}``.
+            wait: Waits also until no store node's directory holds the rows.
+            dry_run: Runs every check and erases nothing.
+            idempotency_key: A repeated call with the same key erases once. Default: random.
+            timeout: In seconds. An erasure that has begun finishes without its caller.
+        """
         return await erase_keys(self._connection, keys, wait, dry_run, idempotency_key, timeout)
 
     async def list_data_versions(
         self, source: str, *, timeout: float = DEFAULT_TIMEOUT
     ) -> list[DataVersion]:
+        """Returns the data versions of a source generation, the newest first."""
         return await list_data_versions(self._connection, source, timeout)
 
     async def roll_back_source(
@@ -203,6 +245,15 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_ROLLBACK_TIMEOUT,
     ) -> SourceRollback:
+        """Restores an archived data version, and returns once every read sees it.
+
+        Args:
+            source: A source generation, as in ``restaurant_stats@1``.
+            to: Default: the version that the served one replaced.
+            dry_run: Runs every check and changes nothing.
+            idempotency_key: A repeated call with the same key rolls back once. Default: random.
+            timeout: In seconds. A rollback that has begun finishes without its caller.
+        """
         return await roll_back_source(
             self._connection, source, to, dry_run, idempotency_key, timeout
         )
@@ -210,6 +261,7 @@ class AsyncClient:
     async def plan_definitions(
         self, definitions: Definitions, *, timeout: float = DEFAULT_TIMEOUT
     ) -> DefinitionsResult:
+        """Returns what ``apply_definitions`` would do."""
         return await _rollouts.plan_definitions(self._connection, definitions, timeout)
 
     async def apply_definitions(
@@ -221,6 +273,15 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_APPLY_TIMEOUT,
     ) -> DefinitionsResult:
+        """Registers definitions, and starts the backfills of new views.
+
+        Args:
+            definitions: A file or directory, a list of them, or a mapping with a file's content.
+            wait: Returns only when every view is READY.
+            dry_run: Runs every check and changes nothing, here and in the methods below.
+            idempotency_key: A repeated call with the same key takes effect once. Default: random.
+            timeout: In seconds. A backfill finishes without its caller.
+        """
         options = ChangeOptions(dry_run, idempotency_key, timeout)
         return await _rollouts.apply_definitions(self._connection, definitions, wait, options)
 
@@ -231,6 +292,7 @@ class AsyncClient:
         allow_differences: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Manifest:
+        """Registers a manifest of features such as ``view@2:name`` or ``view@2:*``."""
         return await _rollouts.create_manifest(
             self._connection, features, allow_differences, timeout
         )
@@ -245,6 +307,7 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
+        """Lets a canary read under ``manifest`` without making it active."""
         options = ChangeOptions(dry_run, idempotency_key, timeout)
         fields = {"min_coverage": min_coverage}
         return await _rollouts.route_manifest(
@@ -264,6 +327,15 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
+        """Makes ``manifest`` active. Processes with the previous one keep their generations.
+
+        Args:
+            model: The model's version. A new one is a step of its own for a rollback, even if
+                ``manifest`` is active already.
+            watch: For how long, such as ``"10m"``, the cluster checks the values that are read.
+            max_missing_fraction: With ``watch``, the cluster rolls the promotion back if more
+                than this share of any feature's values is not PRESENT.
+        """
         options = ChangeOptions(dry_run, idempotency_key, timeout)
         fields = _rollouts.create_promotion_fields(min_coverage, watch, max_missing_fraction)
         fields["model"] = model
@@ -283,6 +355,7 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
+        """Moves the routes whose manifests accept ``view``, as in ``prep@2``, by default all."""
         options = ChangeOptions(dry_run, idempotency_key, timeout)
         name, _, number = view.partition("@")
         if not (number.isascii() and number.isdigit()):
@@ -296,6 +369,7 @@ class AsyncClient:
         return await _rollouts.change_routes(self._connection, "/v1/promotions", body, options)
 
     async def wait_for_watch(self, deployment: str, *, timeout: float | None = None) -> Watch:
+        """Returns the outcome of the watch of the deployment's last promotion."""
         return await _status.wait_for_watch(self._connection, deployment, timeout)
 
     async def get_status(
@@ -306,6 +380,7 @@ class AsyncClient:
         deployments: str | Sequence[str] = (),
         timeout: float = DEFAULT_TIMEOUT,
     ) -> dict[str, Any]:
+        """Returns the reply of ``GET /v1/status`` for the named items, or else for all."""
         selectors = {"source": sources, "view": views, "deployment": deployments}
         return await _status.get_status(self._connection, selectors, timeout)
 
@@ -316,19 +391,28 @@ class AsyncClient:
         unused: timedelta | str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> list[Feature]:
+        """Returns the features of the unretired view generations.
+
+        Args:
+            search: Text that the name, owner, unit or description must contain, in any case.
+            unused: For how long, such as ``"30d"``, a feature must not have been read.
+        """
         return await _status.list_features(self._connection, search, unused, timeout)
 
     async def get_history_location(self, *, timeout: float = DEFAULT_TIMEOUT) -> str:
+        """Returns where the history node writes, or raises NOT_FOUND if there is none."""
         return await _logs.get_history_location(self._connection, timeout)
 
     async def set_log_sample(
         self, deployment: str, sample: float, *, timeout: float = DEFAULT_TIMEOUT
     ) -> None:
+        """Logs the share ``sample`` of the deployment's requests to the history node."""
         return await _logs.set_log_sample(self._connection, deployment, sample, timeout)
 
     async def get_logged_reads(
         self, deployment: str, request_id: str, *, timeout: float = DEFAULT_QUERY_TIMEOUT
     ) -> list[dict[str, Any]]:
+        """Returns what a request received, as ``genlock log get`` does, or raises NOT_FOUND."""
         return await _logs.get_logged_reads(self._connection, deployment, request_id, timeout)
 
     async def check_skew(
@@ -338,6 +422,7 @@ class AsyncClient:
         since: timedelta | str = "1h",
         timeout: float = DEFAULT_QUERY_TIMEOUT,
     ) -> dict[str, Any]:
+        """Recomputes logged vectors from the history. ``mismatch_count`` should be 0."""
         return await _logs.check_skew(self._connection, deployment, since, timeout)
 
     async def measure_drift(
@@ -349,6 +434,13 @@ class AsyncClient:
         save_baseline: bool = False,
         timeout: float = DEFAULT_QUERY_TIMEOUT,
     ) -> dict[str, Any]:
+        """Compares the distribution of each logged feature with a reference.
+
+        Args:
+            baseline: The ``baseline_file`` of a training set. Default: the saved one, or else the
+                reads before ``since``, or else the older half of the reads.
+            save_baseline: Keeps ``baseline`` for later calls and for the metrics.
+        """
         return await _logs.measure_drift(
             self._connection, deployment, since, baseline, save_baseline, timeout
         )
@@ -365,6 +457,14 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Rollout:
+        """Undoes the deployment's last promotion.
+
+        Args:
+            to: Goes back to this manifest, manifest id or epoch instead.
+            revoke: Also refuses the reads of the abandoned manifests, within 5 s.
+            accept_shared_gap: Skips the gate of source generations that the active route reads too.
+            reason: Required with ``accept_shared_gap``. The history records it.
+        """
         options = ChangeOptions(dry_run, idempotency_key, timeout)
         target = None if to is None else to.id if isinstance(to, Manifest) else str(to)
         body = {
@@ -387,12 +487,21 @@ class AsyncClient:
         idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> int:
+        """States that no update is missing up to a time, and returns the cluster's epoch.
+
+        Args:
+            sources: Each as ``name@N``.
+            until: None for the present.
+            reason: How this is known. The history records it.
+            since: For an event source, also states that it has every event from then on.
+        """
         options = ChangeOptions(dry_run, idempotency_key, timeout)
         return await _rollouts.declare_complete(
             self._connection, sources, since, until, reason, options
         )
 
     async def cancel_reshard(self, keyspace_id: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
+        """Abandons the keyspace's reshard, unless it has switched, and returns the new epoch."""
         if not isinstance(keyspace_id, int) or not 0 <= keyspace_id < 2**31:
             raise create_argument_error(
                 f"keyspace_id is {keyspace_id!r:.80}; expected an id from 'genlock keyspace list'"
@@ -402,6 +511,7 @@ class AsyncClient:
         return int(reply.epoch)
 
     async def close(self) -> None:
+        """Closes the connection, and with it all readers."""
         await self._connection.close()
 
     async def __aenter__(self) -> Self:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
 from genlock._connection import Connection
-from genlock._errors import GenlockError, add_retry_advice, create_argument_error
+from genlock._errors import GenlockError, add_retry_hint, create_argument_error
 from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._proto import feature_service_pb2 as messages
 from genlock._writes import parse_source
@@ -94,7 +94,7 @@ async def roll_back_source(
                 "RollBackSource", request, remaining_seconds, is_change=not dry_run
             )
         except GenlockError as error:
-            raise (error if dry_run else add_retry_advice(error, request.idempotency_key)) from None
+            raise (error if dry_run else add_retry_hint(error, request.idempotency_key)) from None
         if reply.served or dry_run:
             return SourceRollback(dict(reply.versions), list(reply.warnings))
 

@@ -56,12 +56,12 @@ def create_unimplemented_error(url: str) -> GenlockError:
     )
 
 
-def add_retry_advice(error: GenlockError, idempotency_key: str) -> GenlockError:
+def add_retry_hint(error: GenlockError, idempotency_key: str) -> GenlockError:
     """Names ``idempotency_key`` if ``error`` leaves the outcome of a change unknown."""
     if not error.is_retryable:
         return error
-    advice = f". The change may have been applied; retry with idempotency_key={idempotency_key!r}"
-    return GenlockError(error.code, error.message + advice, error.reason)
+    hint = f". The change may have been applied; retry with idempotency_key={idempotency_key!r}"
+    return GenlockError(error.code, error.message + hint, error.reason)
 
 
 def parse_http_error(body: bytes) -> GenlockError | None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
 from genlock._connection import Connection
-from genlock._errors import GenlockError, add_retry_advice, create_argument_error
+from genlock._errors import GenlockError, add_retry_hint, create_argument_error
 from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._manifest import Manifest
 from genlock._status import format_duration
@@ -187,7 +187,7 @@ async def _send_change(
             path += "&dry_run=true" if "?" in path else "?dry_run=true"
         return await connection.call_http(path, body, options.timeout, idempotency_key=key)
     except GenlockError as error:
-        raise (error if options.dry_run else add_retry_advice(error, key)) from None
+        raise (error if options.dry_run else add_retry_hint(error, key)) from None
 
 
 async def _poll_state(connection: Connection, view: dict[str, Any], deadline: float) -> str:

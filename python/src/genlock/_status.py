@@ -21,7 +21,8 @@ class Watch:
 
     Attributes:
         epoch: That of the promotion.
-        state: WATCHING, PASSED, UNREAD, ROLLING_BACK, ROLLED_BACK or ROLLBACK_REFUSED.
+        state: WATCHING, PASSED, UNREAD, INCONCLUSIVE, ROLLING_BACK, ROLLED_BACK or
+            ROLLBACK_REFUSED.
         finding: The counts of the feature with the most missing values; None while WATCHING.
         refusal: Why the gate has refused the rollback, or None.
     """

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from genlock._columns import pack_column
 from genlock._connection import Connection
-from genlock._errors import GenlockError, add_retry_advice, create_argument_error
+from genlock._errors import GenlockError, add_retry_hint, create_argument_error
 from genlock._idempotency_keys import resolve_idempotency_key
 from genlock._inputs import Columns, convert_columns
 from genlock._proto import feature_service_pb2 as messages
@@ -76,9 +76,9 @@ async def write_rows(
         except GenlockError as error:
             located = _locate_write_error(error, first_index, writes_rows)
             if key and (not request.dry_run or request.record_key):
-                located = add_retry_advice(located, key)
+                located = add_retry_hint(located, key)
             elif writes_rows:
-                located = _add_keyless_advice(located, table)
+                located = _add_keyless_hint(located, table)
             raise located from None
 
     first_indexes = list(accumulate((part.num_rows for part in parts[:-1]), initial=0))
@@ -98,7 +98,7 @@ async def write_rows(
                 (
                     index
                     for part, index in zip(parts, first_indexes, strict=True)
-                    if (overwrite and part.num_rows) or _lacks_created_time(part)
+                    if (overwrite and part.num_rows) or _is_created_time_missing(part)
                 ),
                 0,
             )
@@ -133,20 +133,20 @@ def _select_rows(identities: list[bytes], overwrite: bool) -> Any:
     return pd.RangeIndex(len(identities)).isin([rank[-1] for rank in newest_by_key.values()])
 
 
-def _add_keyless_advice(error: GenlockError, table: pa.Table) -> GenlockError:
+def _add_keyless_hint(error: GenlockError, table: pa.Table) -> GenlockError:
     """Says how to repeat a write that has no key, since each key costs a commit in the registry."""
     if not error.is_retryable:
         return error
-    advice = (
+    hint = (
         "the call has no idempotency_key, so a repeat is a new write, which replaces later writes"
         " of equal event time; to avoid that, pass an idempotency_key on the first attempt too"
-        if _lacks_created_time(table)
+        if _is_created_time_missing(table)
         else "repeat the call with the same _created_time"
     )
-    return GenlockError(error.code, f"{error.message}; {advice}")
+    return GenlockError(error.code, f"{error.message}; {hint}")
 
 
-def _lacks_created_time(part: pa.Table) -> bool:
+def _is_created_time_missing(part: pa.Table) -> bool:
     has_column = "_created_time" in part.column_names
     return bool(part["_created_time"].null_count if has_column else part.num_rows)
 

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * What an aggregate view costs one replica, from the figures in {@code
- * journal/aggregate-library.md} and {@code docs/event-storage.md}.
+ * journal/aggregate-library.md} and {@code docs/internals/event-storage.md}.
  *
  * @param eventBytes one uncompressed event without its strings and lists, which all views of the
  *     grouping share
@@ -24,7 +24,9 @@ public record AggregateCost(long eventBytes, long summaryBytes, double microsPer
 
   private record AccumulatorCost(long summaryBytes, long nanosPerEvent) {}
 
-  /** It compiles no expression, so it is quick. */
+  /**
+   * Returns the estimated cost of the aggregates of {@code view}, without compiling an expression.
+   */
   public static AggregateCost estimate(ViewDefinition view) {
     Map<List<Object>, AccumulatorCost> costsByAccumulator = new HashMap<>();
     for (FeatureDefinition feature : view.features()) {

@@ -123,7 +123,10 @@ abstract class CountedSummary extends Summary {
     removeIfEmpty(value);
   }
 
-  /** A tile counts as one error while it has too many values. */
+  /**
+   * Adds {@code delta} to the value count of the tile at {@code row}. A tile counts as one error
+   * while it exceeds {@link AggregateFunction#MAX_TILE_VALUE_COUNT}.
+   */
   private void addTileValueCount(int row, int delta) {
     int offset = getOffset(row) + TILE_VALUE_COUNT;
     boolean wasExceeded = words[offset] > AggregateFunction.MAX_TILE_VALUE_COUNT;

@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares every way to compute an aggregate with the {@link Oracle}, bit for bit. */
+@Tag("slow")
 class OracleAgreementTest {
   private static final int SEED_COUNT = Integer.getInteger("aggregate.seedCount", 60);
 

@@ -234,6 +234,16 @@ public final class BackupDirectory {
     return index;
   }
 
+  /** Returns whether the index exists and has its checksum. Without it, no file can be used. */
+  boolean hasIntactIndex() throws IOException {
+    try {
+      readFile(INDEX_FILE);
+      return true;
+    } catch (NoSuchFileException | GenlockException e) {
+      return false;
+    }
+  }
+
   public BackupIndex readIndex() throws IOException {
     JsonNode index = MAPPER.readTree(readFile(INDEX_FILE));
     int version = index.path("format_version").asInt(0);

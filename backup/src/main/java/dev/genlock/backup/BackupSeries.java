@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,22 +36,26 @@ public final class BackupSeries {
   }
 
   /**
-   * Adds a backup that reuses the current files of the newest one. It refuses another cluster,
-   * whose backups would displace these.
+   * Adds a backup that reuses the current files of the newest one whose index is intact. It refuses
+   * another cluster, whose backups would displace these.
+   *
+   * @param onDamagedBackup called for each newer backup that is skipped
    */
-  public BackupDirectory addBackup(BackupWriter writer) throws IOException, InterruptedException {
+  public BackupDirectory addBackup(BackupWriter writer, Consumer<DataLocation> onDamagedBackup)
+      throws IOException, InterruptedException {
     if (BackupDirectory.isComplete(root)) {
       throw GenlockException.invalidArgument(
           root + " is a single backup; name a directory for the series");
     }
-    BackupDirectory base = findNewestBackup();
+    BackupDirectory base = findBase(onDamagedBackup);
     writer.checkBase(base);
     String name = NAME_FORMAT.format(writer.getStartTime());
-    if (base != null && name.compareTo(base.getLocation().getName()) <= 0) {
+    BackupDirectory newest = findNewestBackup();
+    if (newest != null && name.compareTo(newest.getLocation().getName()) <= 0) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
           "%s is not older than this backup, %s; check the cluster's time, and that only one schedule uses the directory"
-              .formatted(base.getLocation(), name));
+              .formatted(newest.getLocation(), name));
     }
     BackupDirectory directory = BackupDirectory.create(root.resolve(name));
     try {
@@ -68,7 +73,7 @@ public final class BackupSeries {
 
   /**
    * Deletes every backup, complete or not, that is older than the {@code keptCount} newest complete
-   * ones.
+   * ones with an intact index.
    */
   public void deleteOldBackups(int keptCount) throws IOException {
     int completeCount = 0;
@@ -78,16 +83,38 @@ public final class BackupSeries {
       }
       if (completeCount >= keptCount) {
         BackupDirectory.delete(directory);
-      } else if (BackupDirectory.isComplete(directory)) {
+      } else if (BackupDirectory.isComplete(directory)
+          && BackupDirectory.open(directory).hasIntactIndex()) {
         completeCount++;
       }
     }
   }
 
+  private @Nullable BackupDirectory findBase(Consumer<DataLocation> onDamagedBackup)
+      throws IOException {
+    for (DataLocation directory : listNewestFirst()) {
+      BackupDirectory backup = openIfComplete(directory);
+      if (backup != null && backup.hasIntactIndex()) {
+        return backup;
+      } else if (backup != null) {
+        onDamagedBackup.accept(directory);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable BackupDirectory openIfComplete(DataLocation directory)
+      throws IOException {
+    return BackupDirectory.hasBackup(directory) && BackupDirectory.isComplete(directory)
+        ? BackupDirectory.open(directory)
+        : null;
+  }
+
   private @Nullable BackupDirectory findNewestBackup() throws IOException {
     for (DataLocation directory : listNewestFirst()) {
-      if (BackupDirectory.hasBackup(directory) && BackupDirectory.isComplete(directory)) {
-        return BackupDirectory.open(directory);
+      BackupDirectory backup = openIfComplete(directory);
+      if (backup != null) {
+        return backup;
       }
     }
     return null;

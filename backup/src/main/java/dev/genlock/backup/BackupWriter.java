@@ -82,7 +82,8 @@ public final class BackupWriter {
   }
 
   /**
-   * The saved catalog lacks the gap of a later recovery, whose shard may have been copied after it.
+   * Throws CONFLICT if {@code history} has a shard recovery after {@code savedEpoch}. The saved
+   * catalog does not contain that recovery's gap, although the shard may have been copied after it.
    */
   static void checkRecoveries(long savedEpoch, List<HistoryReply.Entry> history) {
     for (HistoryReply.Entry entry : history) {

@@ -31,7 +31,7 @@ final class RestoreRetentions {
   private final Map<Integer, Long> oldestRowMicros = new ConcurrentHashMap<>();
 
   /**
-   * {@code statedRetentions} maps {@code source} or {@code source@N} to the durations of {@code
+   * {@code statedRetentions} maps each source name or {@code NAME@N} to the durations of {@code
    * --retention}.
    */
   RestoreRetentions(

@@ -133,7 +133,10 @@ public final class Salvager {
         omittedRows);
   }
 
-  /** A backup has no rosters, so those of old directories would pass for current ones. */
+  /**
+   * Throws CONFLICT if all store {@code positions} precede the epoch of {@code backup}. A backup
+   * contains no rosters, so the outdated rosters of those directories would be used as current.
+   */
   static void checkNotOutdated(BackupIndex backup, Collection<RegistryPosition> positions) {
     if (!Objects.requireNonNullElse(backup.salvaged(), false)
         && positions.stream()

@@ -6,6 +6,7 @@ import dev.genlock.location.DataLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupSeriesTest {
   private static final List<String> BACKUP_FILES =
       List.of("SHA256SUMS", "backup.json", "catalog.bin", "erasures.bin", "source-1-2.rows");
+
+  private static final String INDEX_CHECKSUM_LINE =
+      HexFormat.of().formatHex(BackupDirectory.createDigest().digest()) + "  backup.json\n";
 
   @TempDir private Path root;
 
@@ -69,6 +73,17 @@ class BackupSeriesTest {
     assertThat(archived.toFile().list()).containsExactlyInAnyOrderElementsOf(BACKUP_FILES);
   }
 
+  @Test
+  void backupWithADamagedIndexDoesNotDisplaceAnIntactOne() throws IOException {
+    Path intact = createFiles(resolveDay(1), BACKUP_FILES);
+    Files.writeString(createFiles(resolveDay(2), BACKUP_FILES).resolve("backup.json"), "damaged");
+    Files.delete(createFiles(resolveDay(3), BACKUP_FILES).resolve("backup.json"));
+
+    keepNewestBackup();
+
+    assertThat(intact.toFile().list()).containsExactlyInAnyOrderElementsOf(BACKUP_FILES);
+  }
+
   private void keepNewestBackup() throws IOException {
     new BackupSeries(DataLocation.of(root)).deleteOldBackups(1);
   }
@@ -80,7 +95,8 @@ class BackupSeriesTest {
   private static Path createFiles(Path directory, List<String> fileNames) throws IOException {
     Files.createDirectories(directory);
     for (String fileName : fileNames) {
-      Files.createFile(directory.resolve(fileName));
+      Files.writeString(
+          directory.resolve(fileName), fileName.equals("SHA256SUMS") ? INDEX_CHECKSUM_LINE : "");
     }
     return directory;
   }

@@ -203,7 +203,7 @@ public final class DataVersionBenchmark {
       previous = size;
       Thread.sleep(3000);
       Process process = new ProcessBuilder("du", "-sm", cluster + "/store-1").start();
-      size = readOutput(process).split("\\s")[0];
+      size = readOutput(process).split("\\s", 2)[0];
     }
     System.out.println("disk: " + size + " MiB");
   }
@@ -238,7 +238,8 @@ public final class DataVersionBenchmark {
   }
 
   private ProcessHandle findProcess(String nodeId) throws IOException {
-    String processId = Files.readString(cluster.resolve("run/" + nodeId + ".pid")).split("\\s")[0];
+    String processId =
+        Files.readString(cluster.resolve("run/" + nodeId + ".pid")).split("\\s", 2)[0];
     return ProcessHandle.of(Long.parseLong(processId)).orElseThrow();
   }
 

@@ -57,7 +57,6 @@ final class ClientEngine
     routes = new RouteTable(context, subscription, this);
     reads = new ReadDispatcher(context, topology, subscription, routes);
     writes = new WriteDispatcher(context, topology, subscription);
-    reads.completer.reporter.setLinkFinder(subscription::findLink);
     retrier = new RequestRetrier(context, subscription);
   }
 

@@ -400,9 +400,26 @@ public final class GenlockClient implements AutoCloseable {
     return correctionPreparer;
   }
 
+  /**
+   * Sends the feature log records of the finished reads. Completes when store nodes have them, or
+   * after 5 s. {@link #close} waits for this unless the client runs on the caller's network.
+   */
+  public CompletableFuture<Void> flushFeatureLogs() {
+    if (context.isClosed()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.supplyAsync(
+            engine.reads.completer.reporter::flushReports, context.loop::execute)
+        .thenCompose(flushed -> flushed)
+        .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
   /** Fails the unfinished calls and closes the connections. Writes in flight may still be saved. */
   @Override
   public void close() {
+    if (ownedNetwork != null && !context.loop.isCurrentThread()) {
+      flushFeatureLogs().join();
+    }
     if (context.markClosed()) {
       CompletableFuture<Void> flushed = new CompletableFuture<>();
       context.loop.execute(

@@ -65,7 +65,10 @@ final class GroupingSplitter {
     }
   }
 
-  /** The offsets of stream rows order them, so they have no ties. */
+  /**
+   * Returns {@code block} without the earlier rows of each tie. A block of stream rows is
+   * unchanged, because their offsets order them.
+   */
   private static RowBlockWriter removeTies(RowBlockWriter block) {
     RowBlockReader first = block.createReader();
     first.next();
@@ -75,7 +78,10 @@ final class GroupingSplitter {
         : RowTies.removeEarlierRows(block);
   }
 
-  /** The data versions that one load stages in the groupings have consecutive ids. */
+  /**
+   * Returns {@code mode} for the grouping at {@code groupingIndex}. A replace load adds that index
+   * to its token, because the data versions that it stages in the groupings have consecutive ids.
+   */
   private static WriteMode selectMode(WriteMode mode, int groupingIndex) {
     ClientRequest.Writer writer = mode.writer();
     return writer == null || mode.kind() != ClientRequest.WriteKind.REPLACE

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.Timestamps;
@@ -182,7 +183,7 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("keyed-write-waits-for-election")
+  @ExpectedToFail(value = "keyed-write-waits-for-election", withExceptions = GenlockException.class)
   void keyedWriteContinuesWithoutARegistryLeader() {
 
     SourceWriter writer = openWriter();

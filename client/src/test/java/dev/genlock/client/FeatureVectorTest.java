@@ -8,10 +8,15 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.FeatureStatus;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +117,67 @@ class FeatureVectorTest extends ClientFixture {
     assertThat(batch.getVector(2).getEventTimeMicros(0))
         .isEqualTo(VirtualLoop.START_MICROS - (MAX_STALENESS_MILLIS + 1) * 1000);
     assertThat(batch.getVector(3).getEventTimeMicros(0)).isEqualTo(FeatureVector.NO_EVENT_TIME);
+  }
+
+  @Test
+  void copiedColumnsEqualTheVectors() {
+    cluster.addView(
+        1,
+        createView(
+            "typed",
+            ORDERS,
+            FeatureDefinition.of("flag", ValueType.BOOL, "amount"),
+            FeatureDefinition.of("small", ValueType.INT32, "amount"),
+            FeatureDefinition.of("large", ValueType.INT64, "amount")));
+    int vectorCount = 300;
+    Random random = new Random(1);
+    for (long key = 0; key < vectorCount - 30; key++) {
+      List<Object> values = List.of(random.nextBoolean(), random.nextInt(), random.nextLong());
+      long ageMillis = random.nextInt(10) == 0 ? MAX_STALENESS_MILLIS + 1 : 0;
+      cluster.putRow(
+          "typed@1",
+          key,
+          ageMillis,
+          row -> {
+            for (int column = 0; column < values.size(); column++) {
+              switch (random.nextInt(12)) {
+                case 0 -> row.setNull(column);
+                case 1 -> row.setError(column);
+                default -> row.setValue(column, values.get(column));
+              }
+            }
+          });
+    }
+    FeatureReader reader = openOwnReader(new String[] {"typed@1"}, "typed@1:*");
+    long[] keys = random.longs(vectorCount, 0, vectorCount).toArray();
+    FeatureBatch batch =
+        awaitResult(reader.getVectorsAsync(reader.createKeyBatch(vectorCount).setLongs(0, keys)));
+
+    byte[] statuses = new byte[3 * vectorCount];
+    byte[] data = new byte[13 * vectorCount];
+    int[] offsets = {0, vectorCount, 5 * vectorCount};
+    batch.copyColumns(statuses, new byte[][] {data, data, data}, offsets);
+
+    ByteBuffer expectedData = ByteBuffer.allocate(data.length).order(ByteOrder.LITTLE_ENDIAN);
+    Set<FeatureStatus> seenStatuses = EnumSet.noneOf(FeatureStatus.class);
+    for (int index = 0; index < vectorCount; index++) {
+      FeatureVector vector = batch.getVector(index);
+      for (int feature = 0; feature < 3; feature++) {
+        seenStatuses.add(vector.getStatus(feature));
+        assertThat((int) statuses[feature * vectorCount + index])
+            .isEqualTo(vector.getStatus(feature).ordinal());
+        Object value = vector.getValue(feature);
+        if (value instanceof Boolean flag) {
+          expectedData.put(index, (byte) (flag ? 1 : 0));
+        } else if (value instanceof Integer number) {
+          expectedData.putInt(offsets[1] + index * Integer.BYTES, number);
+        } else if (value instanceof Long number) {
+          expectedData.putLong(offsets[2] + index * Long.BYTES, number);
+        }
+      }
+    }
+    assertThat(data).isEqualTo(expectedData.array());
+    assertThat(seenStatuses).hasSize(5);
   }
 
   @Test

@@ -9,9 +9,11 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every node of a cluster in three zones reads every shard. Durations are virtual time. */
+@Tag("slow")
 class LargeClusterTest extends ClientFixture {
   private static final int READS_PER_SECOND = 80;
 
@@ -109,8 +111,7 @@ class LargeClusterTest extends ClientFixture {
 
     IntSummaryStatistics rates = summarizeNodes(node -> node.readCount);
     assertThat((double) rates.getMax()).isLessThan(1.3 * rates.getAverage());
-    // One read in 17 may be hedged needlessly.
-    assertThat((double) rates.getSum()).isLessThan(1.06 * READS_PER_SECOND * clients.size());
+    assertThat((double) rates.getSum()).isLessThan(1.01 * READS_PER_SECOND * clients.size());
     assertThat(summarizeNodes(node -> node.acceptedCount).getSum())
         .isLessThanOrEqualTo(4L * clients.size());
     assertThat(failureCount).isZero();

@@ -10,11 +10,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * One node, which answers 2 reads per millisecond of virtual time, is the reader of every shard.
  */
+@Tag("slow")
 class OverloadTest extends ClientFixture {
   private final List<FeatureReader> readers = new ArrayList<>();
   private int offeredCount;

@@ -53,7 +53,7 @@ class AlertEndToEndTest {
             ClusterOptions.DEFAULT
                 .withFreeBasePort()
                 .withRegistryNodeCount(1)
-                .withTableMemoryBytes(48 << 20));
+                .withTableMemoryBytes(48L << 20));
     try (TestCluster _ = cluster;
         GenlockClient client = cluster.connectClient()) {
       for (String unit : List.of("s", "min")) {

@@ -74,6 +74,7 @@ class BackupSeriesEndToEndTest {
             .anyMatch(reused -> !reused.asBoolean());
       }
       assertThat(series.listChildren()).hasSize(2);
+      assertDamagedIndexIsSkipped(cluster, series);
       assertDamagedFileIsNotReused(cluster, DataLocation.of(directory));
       assertDamagedFileIsNotReused(cluster, series.resolve("single"));
       assertScheduleOutlastsAFailure(cluster);
@@ -137,6 +138,19 @@ class BackupSeriesEndToEndTest {
         Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
+  }
+
+  private void assertDamagedIndexIsSkipped(TestCluster cluster, DataLocation series)
+      throws IOException {
+    DataLocation damaged = series.listChildren().getLast().location();
+    damaged.resolve("backup.json").writeBytes(new byte[8]);
+
+    CommandResult result = cluster.runCommand("backup", "--output", series, "--keep=1");
+
+    result.assertSuccess();
+    assertThat(result.stderr()).contains(damaged + " is damaged");
+    assertThat(series.listChildren()).hasSize(1);
+    assertNewestEqualsFullBackup(cluster, series);
   }
 
   private void assertDamagedFileIsNotReused(TestCluster cluster, DataLocation parent)

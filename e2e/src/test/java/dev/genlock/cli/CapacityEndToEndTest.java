@@ -39,7 +39,7 @@ class CapacityEndToEndTest {
           ClusterOptions.DEFAULT
               .withFreeBasePort()
               .withRegistryNodeCount(1)
-              .withTableMemoryBytes(64 << 20));
+              .withTableMemoryBytes(64L << 20));
 
   @TempDir Path directory;
 

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -253,6 +254,20 @@ class DataVersionEndToEndTest {
     assertThat(gateway.post(changePath + "/seal", Map.of("row_count", 1)).path("state").asString())
         .isEqualTo("SERVED");
     assertThat(readCredits("http@1")).containsExactly(100L, NOT_FOUND, NOT_FOUND);
+
+    String nullPath =
+        path
+            + "/data-changes/"
+            + gateway
+                .post(
+                    path + "/replace",
+                    Map.of("as_of", DAY_3, "row_count", 1, "max_null_fraction", 0.5))
+                .path("change_id");
+    Map<String, Object> nullRow = new HashMap<>(createRow(1, DAY_3, 100));
+    nullRow.put("credit", null);
+    gateway.post(nullPath + "/rows", Map.of("rows", List.of(nullRow)));
+    assertThatThrownBy(() -> gateway.post(nullPath + "/seal", Map.of("row_count", 1)))
+        .hasMessageContaining("column credit is null in 1 of 1 rows");
 
     gateway.post(path + "/rollback", Map.of());
     assertThat(readCredits("http@1")).containsOnly(NOT_FOUND);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Runs Feast's own clients over TLS, bound by a token. docs/feast.md says how to install them. */
+/** Runs Feast's own clients over TLS, bound by a token. See docs/internals/feast-protocol.md. */
 class FeastEndToEndTest {
   private static final Path TOOLS = Path.of("../tools/feast").toAbsolutePath();
   private static final String DEFINITIONS =

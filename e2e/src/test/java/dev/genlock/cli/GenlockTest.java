@@ -397,6 +397,7 @@ class GenlockTest {
     runCommand("server", "--role=gateway", "--memory=lots").assertFailure(2, "--memory", "lots");
     runCommand("server", "--role=gateway", "--memory=1.5m").assertFailure(1, "--memory", "1.5 MiB");
     runCommand("server", "--role=gateway", "--host=0.0.0.0").assertFailure(1, "--insecure");
+    runCommand("server", "--role=store", "--zone=").assertFailure(1, "--zone is empty");
 
     assertThat(directory).isEmptyDirectory();
   }

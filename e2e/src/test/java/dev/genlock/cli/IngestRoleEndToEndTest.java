@@ -30,6 +30,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -77,6 +79,39 @@ class IngestRoleEndToEndTest extends KafkaFixture {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  @Test
+  void sigtermCheckpointsExactlyTheSavedRows() throws Exception {
+    createTopic(1, Map.of());
+    Process process =
+        startServer(
+            cluster.getProcesses(),
+            Map.of(),
+            directory.resolve("sigterm.log"),
+            "--kafka-servers=" + broker.getAddress(),
+            "--metrics-port=" + TestBroker.findFreePort());
+    Future<?> producing =
+        ForkJoinPool.commonPool()
+            .submit(
+                () -> {
+                  for (int key = 0; process.isAlive(); key++) {
+                    sendRow(0, key, 1);
+                  }
+                  return null;
+                });
+    try {
+      await().atMost(TIMEOUT).until(() -> sumPositions(getSourceStatus()) > 0);
+      process.destroy();
+      assertThat(process.waitFor(TIMEOUT)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    producing.get();
+
+    int position = (int) sumPositions(getSourceStatus());
+    assertThat(readValue(position - 1)).isEqualTo(1.0);
+    assertThat(readValue(position)).isEqualTo(FeatureStatus.NOT_FOUND);
   }
 
   @Test

@@ -211,7 +211,7 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
     overrides =
         new StopOverrides(
-            Set.of(StopOverrides.RecordId.parse("0:1")), false, false, false, false, false);
+            Set.of(StopOverrides.RecordId.parse("0:1")), false, false, false, false, false, false);
     startIngester(null);
 
     waitUntilCaughtUp(2);
@@ -236,7 +236,12 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
     inputTopic = topic;
     startIngester(null);
 
-    assertGap();
+    // The other topic soon lags, which then is the first reason of a refusal.
+    waitUntil(
+        () ->
+            assertThat(cluster.runCommand("promote", topic, manifest, "--dry-run").stderr())
+                .contains("GENERATION_NOT_MAINTAINED", "(rule 2): input " + topic + ":")
+                .doesNotContain("other writer catch up"));
   }
 
   /** The push stands for the row that an ingester saved before it crashed without a checkpoint. */

@@ -52,6 +52,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +71,9 @@ public final class GatewayServer implements AutoCloseable {
   /** A client resets the stream of each call that it cancels, as when a stall times out all. */
   private static final int MAX_RESETS_PER_SECOND = 20 * MAX_STREAMS_PER_CONNECTION;
 
-  /** Below the 10 s that a server process has to close. */
+  /** The longest time for which clients may use their open connections after SIGTERM. */
+  private static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(8);
 
   /** The shortest period without requests before the stop, since 0 disables the wait. */
@@ -219,6 +222,19 @@ public final class GatewayServer implements AutoCloseable {
   /** Returns whether the gateway is connected to a store node that holds a lease. */
   public boolean isReady() {
     return loops.isConnected();
+  }
+
+  /**
+   * Asks each client, with its next reply, to reconnect elsewhere. Returns when no connection is
+   * left, or after {@link #DISCONNECT_TIMEOUT}. {@link #close} must follow.
+   */
+  public void disconnectClients() {
+    draining.announceStop();
+    long deadlineNanos = System.nanoTime() + DISCONNECT_TIMEOUT.toNanos();
+    // Armeria has no event for the end of the last connection.
+    while (server.numConnections() > 0 && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(10_000_000);
+    }
   }
 
   /** Returns once the requests in progress have their replies, or after {@link #DRAIN_TIMEOUT}. */

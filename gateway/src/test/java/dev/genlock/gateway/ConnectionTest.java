@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks on raw sockets how the gateway opens, keeps and ends connections. */
+@Tag("slow")
 class ConnectionTest {
   private static final String ROWS =
       "{\"rows\": [{\"shop_id\": 1, \"at\": \"2020-01-01\", \"seconds\": 1}]}";

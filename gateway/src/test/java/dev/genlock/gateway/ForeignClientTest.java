@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends frames to a store node, as clients of its own cluster and of another would. */
+@Tag("slow")
 class ForeignClientTest {
   @Test
   void storeNodeRefusesTheClientOfAnotherCluster(@TempDir Path directory) throws Exception {

@@ -19,12 +19,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks on raw sockets that a connection's later reads behave like its first. */
+@Tag("slow")
 class RepeatedReadTest {
   private static final int SHOP_COUNT = 50;
   private static final String READ_HEAD = "POST /v1/vectors HTTP/1.1\r\nHost: localhost\r\n";
@@ -101,6 +104,20 @@ class RepeatedReadTest {
         client.sendText(String.valueOf(character));
       }
       client.expectValue(3);
+    }
+  }
+
+  /** The last size is above the handler's limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 900_000, 1_100_000})
+  void largeRequestsAreAnsweredInOrder(int paddingSize) throws IOException {
+    String body = createRead(8).split("\r\n\r\n", -1)[1] + " ".repeat(paddingSize);
+    String read = READ_HEAD + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    try (Client client = new Client()) {
+      client.sendText(read + createRead(9) + read);
+      client.expectValue(8);
+      client.expectValue(9);
+      client.expectValue(8);
     }
   }
 

@@ -26,11 +26,13 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
+@Tag("slow")
 class RepeatedWriteTest {
   private static final Instant TIME = Instant.parse("2020-01-07T12:00:00Z");
 

@@ -35,10 +35,12 @@ import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What requests retain and reserve. */
+@Tag("slow")
 class RequestMemoryTest {
   private static final int ROW_BYTES = 500_000;
 

@@ -20,11 +20,13 @@ import io.delta.kernel.engine.Engine;
 import io.delta.kernel.engine.FileReadResult;
 import io.delta.kernel.internal.InternalScanFileUtils;
 import io.delta.kernel.internal.data.ScanStateRow;
+import io.delta.kernel.internal.util.ColumnMapping;
 import io.delta.kernel.internal.util.Utils;
 import io.delta.kernel.types.ArrayType;
 import io.delta.kernel.types.BinaryType;
 import io.delta.kernel.types.BooleanType;
 import io.delta.kernel.types.ByteType;
+import io.delta.kernel.types.DataType;
 import io.delta.kernel.types.DateType;
 import io.delta.kernel.types.DecimalType;
 import io.delta.kernel.types.DoubleType;
@@ -33,24 +35,29 @@ import io.delta.kernel.types.IntegerType;
 import io.delta.kernel.types.LongType;
 import io.delta.kernel.types.ShortType;
 import io.delta.kernel.types.StringType;
+import io.delta.kernel.types.StructField;
 import io.delta.kernel.types.StructType;
 import io.delta.kernel.types.TimestampNTZType;
 import io.delta.kernel.types.TimestampType;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.FileStatus;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a Delta Lake table with Delta Kernel, which applies the log, deletion vectors, partition
- * values and column mapping, and refuses a table with a reader feature that it lacks.
+ * Reads a Delta Lake table with Delta Kernel, which applies the log, deletion vectors and column
+ * mapping, and refuses a table with a reader feature that it lacks.
  */
 public final class DeltaReader implements TableReader {
   private final Engine engine = DefaultEngine.create(new DeltaFileIo());
@@ -75,8 +82,14 @@ public final class DeltaReader implements TableReader {
 
   private List<TableFile> listFiles(Snapshot snapshot, List<String> columnNames)
       throws IOException {
+    List<StructField> fields = columnNames.stream().map(snapshot.getSchema()::get).toList();
+    List<String> partitionNames = snapshot.getPartitionColumnNames();
     StructType schema =
-        new StructType(columnNames.stream().map(snapshot.getSchema()::get).toList());
+        new StructType(
+            fields.stream()
+                .filter(
+                    field -> partitionNames.stream().noneMatch(field.getName()::equalsIgnoreCase))
+                .toList());
     Scan scan = snapshot.getScanBuilder().withReadSchema(schema).build();
     Row state = scan.getScanState(engine);
     List<TableFile> files = new ArrayList<>();
@@ -86,15 +99,33 @@ public final class DeltaReader implements TableReader {
           files.add(
               new TableFile(
                   InternalScanFileUtils.getAddFileStatus(file).getPath(),
-                  visitor -> readFile(state, file, visitor)));
+                  visitor -> readFile(state, file, fields, schema, visitor)));
         }
       }
     }
     return files;
   }
 
-  private void readFile(Row state, Row file, Consumer<IntFunction<@Nullable Object>> visitor)
+  /** Visits the rows' {@code fields}, of which {@code schema} lacks the partition columns. */
+  private void readFile(
+      Row state,
+      Row file,
+      List<StructField> fields,
+      StructType schema,
+      Consumer<IntFunction<@Nullable Object>> visitor)
       throws IOException {
+    int[] indexes = fields.stream().map(StructField::getName).mapToInt(schema::indexOf).toArray();
+    Map<String, String> partitionTexts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    partitionTexts.putAll(InternalScanFileUtils.getPartitionValues(file));
+    @Nullable Object[] partitionValues = new Object[indexes.length];
+    for (int column = 0; column < indexes.length; column++) {
+      if (indexes[column] < 0) {
+        StructField field = fields.get(column);
+        partitionValues[column] =
+            parsePartitionValue(
+                field.getDataType(), partitionTexts.get(ColumnMapping.getPhysicalName(field)));
+      }
+    }
     FileStatus status = InternalScanFileUtils.getAddFileStatus(file);
     try (CloseableIterator<ColumnarBatch> stored =
             engine
@@ -112,11 +143,38 @@ public final class DeltaReader implements TableReader {
         for (int index = 0; index < batch.getData().getSize(); index++) {
           int row = index;
           if (selection == null || (!selection.isNullAt(row) && selection.getBoolean(row))) {
-            visitor.accept(column -> readValue(batch.getData().getColumnVector(column), row));
+            visitor.accept(
+                column ->
+                    indexes[column] < 0
+                        ? partitionValues[column]
+                        : readValue(batch.getData().getColumnVector(indexes[column]), row));
           }
         }
       }
     }
+  }
+
+  /**
+   * Delta Kernel would not read an empty value as null, as the protocol requires, and would move a
+   * time that the machine's time zone skips.
+   */
+  private static @Nullable Object parsePartitionValue(DataType type, @Nullable String text) {
+    if (text == null || text.isEmpty()) {
+      return null;
+    }
+    return switch (type) {
+      case BooleanType _ -> Boolean.valueOf(text);
+      case ByteType _, ShortType _, IntegerType _ -> Integer.valueOf(text);
+      case LongType _ -> Long.valueOf(text);
+      case FloatType _ -> Float.valueOf(text);
+      case DoubleType _ -> Double.valueOf(text);
+      case DecimalType _ -> new BigDecimal(text);
+      case StringType _ -> text;
+      case BinaryType _ -> text.getBytes(StandardCharsets.UTF_8);
+      case DateType _, TimestampType _, TimestampNTZType _ ->
+          Timestamps.toInstant(Timestamps.parseMicros(text));
+      default -> throw invalidArgument("the partition type " + type + " is not supported");
+    };
   }
 
   private static @Nullable Object readValue(ColumnVector vector, int row) {

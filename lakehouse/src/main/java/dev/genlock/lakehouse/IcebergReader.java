@@ -38,8 +38,10 @@ import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.formats.ReadBuilder;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.DateTimeUtil;
 import org.apache.iceberg.util.PartitionUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +81,9 @@ public final class IcebergReader implements TableReader {
   }
 
   /**
-   * Only a Hadoop table commits by creating the next numbered file. In another table, the newest
-   * file may be that of a failed commit.
+   * Returns the metadata file with the highest version in {@code directory}. That is valid only for
+   * a Hadoop table, which commits by creating the next numbered file. In a catalog's table, the
+   * newest file may belong to a failed commit.
    */
   private static DataLocation findCurrentMetadata(DataLocation directory) throws IOException {
     Pattern numberedName = Pattern.compile("v(\\d{1,18})(\\.gz)?\\.metadata\\.json(\\.gz)?");
@@ -127,8 +130,7 @@ public final class IcebergReader implements TableReader {
             task.file().format(), Record.class, fileIo.newInputFile(task.file()));
     reader
         .project(deletes.requiredSchema())
-        .idToConstant(
-            PartitionUtil.constantsMap(task, IdentityPartitionConverters::convertConstant));
+        .idToConstant(PartitionUtil.constantsMap(task, IcebergReader::convertPartitionValue));
     // Imported files have no field ids, and would otherwise be matched by position.
     String nameMapping = scan.table().properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (nameMapping != null) {
@@ -139,6 +141,15 @@ public final class IcebergReader implements TableReader {
         visitor.accept(column -> convertValue(row.get(column)));
       }
     }
+  }
+
+  /** The library's converter leaves a timestamp in nanoseconds as a number. */
+  private static @Nullable Object convertPartitionValue(Type type, @Nullable Object value) {
+    return type instanceof Types.TimestampNanoType timestamp && value instanceof Long nanos
+        ? (timestamp.shouldAdjustToUTC()
+            ? DateTimeUtil.timestamptzFromNanos(nanos)
+            : DateTimeUtil.timestampFromNanos(nanos))
+        : IdentityPartitionConverters.convertConstant(type, value);
   }
 
   private static @Nullable Object convertValue(@Nullable Object value) {

@@ -18,35 +18,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.DefaultTimeZone;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The logs are written here, after the Delta protocol's specification. */
 class DeltaReaderTest extends TableFixture {
   private static final int DELETION_VECTOR_MAGIC = 1681511377;
-  private static final Map<String, Object> SCHEMA =
-      Map.of(
-          "type",
-          "struct",
-          "fields",
-          List.of(
-              createField("id", "long"),
-              createField("time", "timestamp"),
-              createField("day", "date"),
-              createField(
-                  "scores", Map.of("type", "array", "elementType", "float", "containsNull", true)),
-              createField(
-                  "tags",
-                  Map.of(
-                      "type",
-                      "map",
-                      "keyType",
-                      "string",
-                      "valueType",
-                      "string",
-                      "valueContainsNull",
-                      true))));
 
+  private String partitionType = "date";
   private DataLocation table;
   private int commitCount;
 
@@ -96,6 +77,29 @@ class DeltaReaderTest extends TableFixture {
         .hasMessageContainingAll("a.parquet", "does not exist");
   }
 
+  /** New York has no 02:30 on that day. */
+  @ParameterizedTest
+  @DefaultTimeZone("America/New_York")
+  @CsvSource({
+    "timestamp, 2027-03-14 02:30:00, timestamp, 2027-03-14T02:30:00Z",
+    "timestamp, 2027-03-14T02:30:00.000001Z, timestamp, 2027-03-14T02:30:00.000001Z",
+    "timestamp, '', timestamp, null",
+    "string, '', string, null",
+    "string, 007, string, 007",
+    "integer, '', int64, null",
+    "long, -7, int64, -7",
+    "boolean, true, bool, true",
+    "'decimal(4,2)', 1.50, float64, 1.5"
+  })
+  void partitionValueFollowsTheProtocol(String deltaType, String text, String type, String expected)
+      throws IOException {
+    partitionType = deltaType;
+    createTable(false, "deletionVectors");
+    commitActions(Map.of("add", writeFile("a.parquet", text, 0, 1)));
+
+    assertThat(readRows(table.toString(), "day:" + type)).containsExactly("[" + expected + "]");
+  }
+
   @Test
   void unknownReaderFeatureIsRefused() throws IOException {
     createTable(false, "futureFeature");
@@ -127,11 +131,35 @@ class DeltaReaderTest extends TableFixture {
                 "format",
                 Map.of("provider", "parquet", "options", Map.of()),
                 "schemaString",
-                JsonCodec.writeData(SCHEMA),
+                JsonCodec.writeData(createSchema()),
                 "partitionColumns",
                 List.of("day"),
                 "configuration",
                 Map.of())));
+  }
+
+  private Map<String, Object> createSchema() {
+    return Map.of(
+        "type",
+        "struct",
+        "fields",
+        List.of(
+            createField("id", "long"),
+            createField("time", "timestamp"),
+            createField("day", partitionType),
+            createField(
+                "scores", Map.of("type", "array", "elementType", "float", "containsNull", true)),
+            createField(
+                "tags",
+                Map.of(
+                    "type",
+                    "map",
+                    "keyType",
+                    "string",
+                    "valueType",
+                    "string",
+                    "valueContainsNull",
+                    true))));
   }
 
   private static Map<String, Object> createField(String name, Object type) {

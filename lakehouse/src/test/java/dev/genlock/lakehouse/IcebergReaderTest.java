@@ -15,6 +15,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -110,6 +111,28 @@ class IcebergReaderTest extends TableFixture {
         .commit();
 
     assertThat(readRows(location, "id:int64", "x:string")).containsExactly("[7, a]");
+  }
+
+  @Test
+  void partitionValueInNanosecondsIsATimestamp() throws IOException {
+    table.updateProperties().set(TableProperties.FORMAT_VERSION, "3").commit();
+    DataFile file = writeFile("a.parquet", 1);
+    table.updateSchema().addColumn("hour", Types.TimestampNanoType.withZone()).commit();
+    table.updateSpec().addField("hour").commit();
+    PartitionData partition = new PartitionData(table.spec().partitionType());
+    partition.set(0, TIME.toEpochSecond() * 1_000_000_000);
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.location())
+                .withFileSizeInBytes(file.fileSizeInBytes())
+                .withRecordCount(1)
+                .withPartition(partition)
+                .build())
+        .commit();
+
+    assertThat(readRows(location, "hour:timestamp")).containsExactly("[2027-01-01T00:00:00Z]");
   }
 
   @Test

@@ -69,8 +69,9 @@ final class S3Upload {
   }
 
   /**
-   * A server that refuses a conditional put before it has read the body may drop the connection
-   * unannounced, which would fail the next request that takes it from the pool.
+   * Closes the connection after a put with {@code ifNoneMatch}. A server that refuses the put
+   * before reading its body may drop the connection, which would fail the next request that takes
+   * it from the pool.
    */
   private void configureConnection(AwsRequestOverrideConfiguration.Builder configuration) {
     if (ifNoneMatch != null) {

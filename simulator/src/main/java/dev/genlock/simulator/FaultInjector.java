@@ -142,17 +142,17 @@ final class FaultInjector {
       case PARTITION -> partitionServers(store, durationNanos);
       case RANDOM_PARTITION -> partitionRandomly(durationNanos);
       case REGISTRY_OUTAGE -> stopRegistry(durationNanos);
-      case STRANDED_READER -> strandReader(store, durationNanos);
+      case STRANDED_READER -> isolateReader(store, durationNanos);
       case SLOW_LINK -> slowDownPeers(store.getHost(), durationNanos);
       case LINK_CUT -> cutLinks(List.of(host), List.of(pickElement(listHosts())), durationNanos);
       case LOSSY_NETWORK -> degradeNetwork(durationNanos);
       case CONNECTION_RESET -> cluster.network.resetConnections(random.nextDouble());
       case PROCESS_PAUSE -> pauseProcess(host, durationNanos);
       case LOOP_PAUSE ->
-          disturbProcess(
+          injectProcessFault(
               store.getHost(), process -> pickElement(process.getLoops()).pause(durationNanos));
       case SUSPENSION ->
-          disturbProcess(
+          injectProcessFault(
               host,
               process ->
                   armSuspension(
@@ -199,7 +199,7 @@ final class FaultInjector {
 
   private void restartReshard(int keyspaceId, SimulatedStoreServer store) {
     long pauseNanos = limitDuration(random.nextLong(SECOND_NANOS / 4));
-    disturbProcess(store.getHost(), process -> process.pause(pauseNanos));
+    injectProcessFault(store.getHost(), process -> process.pause(pauseNanos));
     administrator
         .client()
         .callAdminAsync(new AdminRequest.CancelReshard(keyspaceId))
@@ -299,7 +299,7 @@ final class FaultInjector {
    * Half of these faults end between the reader lease and the lease on the image, so that the node
    * returns while a suspended read or an old image is still within the longer lease.
    */
-  private void strandReader(SimulatedStoreServer store, long drawnNanos) {
+  private void isolateReader(SimulatedStoreServer store, long drawnNanos) {
     long durationNanos =
         random.nextBoolean()
             ? drawnNanos
@@ -309,7 +309,7 @@ final class FaultInjector {
     List<SimulatedHost> others = new ArrayList<>(getHosts(cluster.listServers()));
     others.remove(store.getHost());
     separateHosts(node, others, durationNanos);
-    strandClient(others, longerNanos);
+    isolateClient(others, longerNanos);
     switch (random.nextInt(3)) {
       case 0 -> cutLinks(List.of(pickRegistryServer().getHost()), node, longerNanos);
       case 1 -> {
@@ -317,14 +317,14 @@ final class FaultInjector {
         placement.evictNode(store.getHost().getName());
         SimulatedLoop.Suspension suspension =
             new SimulatedLoop.Suspension(0, longerNanos, false, true);
-        disturbProcess(
+        injectProcessFault(
             store.getHost(), process -> armSuspension(process.getLoops().getLast(), suspension));
       }
       default -> {}
     }
   }
 
-  private void strandClient(List<SimulatedHost> unreachable, long durationNanos) {
+  private void isolateClient(List<SimulatedHost> unreachable, long durationNanos) {
     List<SimulatedHost> readers =
         cluster.clientHosts.stream().filter(host -> host.getName().startsWith("reader")).toList();
     cutLinks(unreachable, List.of(pickElement(readers)), durationNanos);
@@ -348,7 +348,7 @@ final class FaultInjector {
     majority.removeAll(minority);
     separateHosts(minority, majority, durationNanos);
     if (random.nextBoolean()) {
-      strandClient(majority, durationNanos);
+      isolateClient(majority, durationNanos);
     }
   }
 
@@ -426,7 +426,7 @@ final class FaultInjector {
     return 0.3 * Math.pow(random.nextDouble(), 2);
   }
 
-  private void disturbProcess(SimulatedHost host, Consumer<SimulatedProcess> action) {
+  private void injectProcessFault(SimulatedHost host, Consumer<SimulatedProcess> action) {
     SimulatedProcess process = host.findProcess();
     if (process != null) {
       scheduler.trace(host.getName(), () -> "is the target");
@@ -453,10 +453,10 @@ final class FaultInjector {
 
   private void pauseProcess(SimulatedHost host, long durationNanos) {
     if (durationNanos % 2 == 0 || host.equals(wrongClockHost)) {
-      disturbProcess(host, process -> process.pause(durationNanos));
+      injectProcessFault(host, process -> process.pause(durationNanos));
     } else {
       suspendedHosts.add(host);
-      disturbProcess(host, process -> process.suspend(durationNanos));
+      injectProcessFault(host, process -> process.suspend(durationNanos));
     }
   }
 

@@ -61,11 +61,11 @@ final class RandomPlacement {
   }
 
   /** Gives every shard a cache on each node that is not its voter. */
-  void addCachesEverywhere() {
-    addCachesEverywhere(_ -> true);
+  void addCachesOnAllNodes() {
+    addCachesOnAllNodes(_ -> true);
   }
 
-  void addCachesEverywhere(Predicate<Roster> isSelected) {
+  void addCachesOnAllNodes(Predicate<Roster> isSelected) {
     ClusterImage image = cluster.getImage();
     List<TargetChange> changes = new ArrayList<>();
     for (Roster roster : image.rosters().values().stream().filter(isSelected).toList()) {

@@ -17,8 +17,8 @@ import dev.genlock.simulator.machine.SimulatedProcess;
 import dev.genlock.simulator.machine.WriteFault;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
-import dev.genlock.store.materialization.TransformCompiler;
-import dev.genlock.store.materialization.WorkerPool;
+import dev.genlock.store.materialization.generation.TransformCompiler;
+import dev.genlock.store.materialization.write.WorkerPool;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.round.FrameBudget;
@@ -55,7 +55,7 @@ final class SimulatedStoreServer implements Server {
   private static final long MEMORY_RELEASE_NANOS = 1_000_000_000;
 
   private static final long REPORT_POLL_NANOS = 10_000_000;
-  private static final int BALLAST_ROW_BYTES = 32 << 10;
+  private static final int FILLER_ROW_BYTES = 32 << 10;
   private static final long MAX_WARMUP_NANOS = 200_000_000;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
   private static final long MAX_WORKER_NANOS = 20_000_000;
@@ -85,7 +85,6 @@ final class SimulatedStoreServer implements Server {
   private Supplier<@Nullable Lease> newestLease = () -> null;
   private Supplier<OptionalLong> clusterTimeMicros = OptionalLong::empty;
   private Consumer<Runnable> announceStop = Runnable::run;
-  private boolean hasStarted;
   private LongSupplier getTableBytes = () -> 0;
 
   SimulatedStoreServer(SimulatedCluster cluster, int number, List<Address> registryAddresses) {
@@ -116,18 +115,7 @@ final class SimulatedStoreServer implements Server {
 
   @Override
   public void setCapabilities(NodeCapabilities capabilities) {
-    settings =
-        new StoreNodeSettings(
-            settings.nodeId(),
-            settings.zone(),
-            settings.clientAddress(),
-            settings.peerAddress(),
-            settings.registryAddresses(),
-            settings.memoryLimitBytes(),
-            settings.batchLimits(),
-            settings.frameBudget(),
-            settings.visibility(),
-            capabilities);
+    settings = settings.withCapabilities(capabilities);
   }
 
   @Override
@@ -190,13 +178,9 @@ final class SimulatedStoreServer implements Server {
                       onSaved.run();
                     });
               });
-          // The nodes of a new cluster have no shard that a warm-up could affect.
-          if (hasStarted) {
-            node.setWarmingUp(true);
-            loop.schedule(
-                loop.getRandom().nextLong(MAX_WARMUP_NANOS), () -> node.setWarmingUp(false));
-          }
-          hasStarted = true;
+          node.setWarmingUp(true);
+          loop.schedule(
+              loop.getRandom().nextLong(MAX_WARMUP_NANOS), () -> node.setWarmingUp(false));
           try {
             node.start();
           } catch (SimulatedDisk.CorruptionException _) {
@@ -312,17 +296,17 @@ final class SimulatedStoreServer implements Server {
   /** Adds a table of no shard until the running process uses {@code fraction} of its memory. */
   void fillMemory(double fraction, long durationNanos) {
     TableMemory memory = memories.getLast();
-    RowTable ballast = memory.createTable(0);
-    byte[] row = new byte[BALLAST_ROW_BYTES];
+    RowTable fillerTable = memory.createTable(0);
+    byte[] row = new byte[FILLER_ROW_BYTES];
     for (long index = 0; getTableBytes.getAsLong() < fraction * cluster.memoryLimitBytes; index++) {
       byte[] key = KeyCodec.encodeInt64(index);
-      ballast.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
+      fillerTable.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
     }
     cluster.scheduler.trace(host.getName(), () -> "uses " + getTableBytes.getAsLong() + " bytes");
     cluster.scheduler.schedule(
         durationNanos,
         () -> {
-          ballast.drop();
+          fillerTable.drop();
           awaitMemoryReport(
               Math.min(fraction, MemoryLimits.BACKGROUND_FRACTION), createRenewalCheck());
         });

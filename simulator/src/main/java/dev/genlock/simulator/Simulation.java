@@ -164,7 +164,7 @@ public final class Simulation {
             .delayKeyspaces(operator, seed % 2 == 0 ? CacheMode.CELLS : CacheMode.DELAYED);
         scheduler.runUntil(scheduler.getNowNanos() + random.nextLong(10 * SECOND_NANOS));
       } else if (shape.relaysAllCaches()) {
-        new RandomPlacement(cluster).addCachesEverywhere();
+        new RandomPlacement(cluster).addCachesOnAllNodes();
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
@@ -291,16 +291,16 @@ public final class Simulation {
     if (operation.error() == ErrorCode.INTERNAL) {
       reportFailure(new IllegalStateException("a call failed with INTERNAL: " + operation));
     }
-    if (operation.error() == ErrorCode.INSUFFICIENT_MEMORY && !mayLackMemory(operation)) {
+    if (operation.error() == ErrorCode.INSUFFICIENT_MEMORY && !mayBeOutOfMemory(operation)) {
       reportFailure(new IllegalStateException("MEMORY: a call was refused: " + operation));
     }
   }
 
   /** Only a fault may exhaust memory. Streams have memory of their own, and deletes need none. */
-  private boolean mayLackMemory(Operation operation) {
+  private boolean mayBeOutOfMemory(Operation operation) {
     return switch (operation.call()) {
-      case Operation.Write write -> mayLackMemory(write.rows(), operation.invokeNanos());
-      case DataCall.Push push -> mayLackMemory(push.rows(), operation.invokeNanos());
+      case Operation.Write write -> mayBeOutOfMemory(write.rows(), operation.invokeNanos());
+      case DataCall.Push push -> mayBeOutOfMemory(push.rows(), operation.invokeNanos());
       // A checkpoint repeats the error of an earlier write, which was checked.
       case Operation.SessionCall _ -> true;
       case DataCall.Replace load ->
@@ -309,7 +309,7 @@ public final class Simulation {
     };
   }
 
-  private boolean mayLackMemory(List<Operation.RowWrite> rows, long invokeNanos) {
+  private boolean mayBeOutOfMemory(List<Operation.RowWrite> rows, long invokeNanos) {
     return hasFilledMemory.test(1.0, invokeNanos)
         && !rows.stream().allMatch(Operation.RowWrite::deleted);
   }

@@ -79,7 +79,7 @@ final class CachedClusterFixture implements AutoCloseable {
         awaitResult(operator.getAdminClient().getViewAsync("customer_view", 1)).keyspaceId();
     reshardKeyspaces(uncachedKeyspaceId, storeCount);
     new RandomPlacement(cluster)
-        .addCachesEverywhere(roster -> roster.keyspaceId() != uncachedKeyspaceId);
+        .addCachesOnAllNodes(roster -> roster.keyspaceId() != uncachedKeyspaceId);
     for (int second = 0; second < 60 && !hasAllCaches(uncachedKeyspaceId, storeCount); second++) {
       runForMillis(1000);
     }

@@ -9,7 +9,6 @@ import dev.genlock.client.ReplaceLoad;
 import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
-import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
@@ -39,6 +38,9 @@ class EventCrossingTest extends EventClusterFixture {
   private static final int CUSTOMER_COUNT = 6;
   private static final int SHOP_COUNT = 3;
   private static final long SECOND = 1_000_000;
+
+  /** The client's and a store's estimates of cluster time differ by up to about 70 ms here. */
+  private static final long MAX_CLOCK_DIFFERENCE_MICROS = 100_000;
 
   private static final String VIEW =
       """
@@ -251,16 +253,8 @@ class EventCrossingTest extends EventClusterFixture {
                     .beginReplaceAsync(
                         sales,
                         new AdminRequest.BeginReplace(
-                            "sales",
-                            1,
-                            asOf,
-                            asOf,
-                            150,
-                            0,
-                            1.0,
-                            List.of(),
-                            null,
-                            Watermark.BEGINNING),
+                                "sales", 1, asOf, asOf, 150, 0, 1.0, List.of())
+                            .withCompleteSince(Watermark.BEGINNING),
                         AdminOptions.DEFAULT));
     awaitResult(load.writeAsync(loaded.stream().map(Sale::toRow).toList()));
     awaitResult(load.sealAsync());
@@ -349,7 +343,7 @@ class EventCrossingTest extends EventClusterFixture {
     for (SimulatedStoreServer store : cluster.storeServers) {
       for (long storeMicros : store.findClusterTimeMicros().stream().toArray()) {
         assertThat(storeMicros)
-            .isCloseTo(client.getClusterTimeMicros(), within(TimeLimits.MAX_CLOCK_SKEW_MICROS));
+            .isCloseTo(client.getClusterTimeMicros(), within(MAX_CLOCK_DIFFERENCE_MICROS));
         seconds.add(storeMicros / SECOND);
       }
     }

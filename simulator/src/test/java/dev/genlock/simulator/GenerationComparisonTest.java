@@ -207,9 +207,10 @@ class GenerationComparisonTest extends TwoGenerationFixture {
     promoteBothGenerations();
     awaitResult(newWriter.writeAsync(createCounts(3, 1, getNow().plusSeconds(leadSeconds))));
     Matcher command =
-        Pattern.compile("declare-complete stats@1 --until (\\S+)")
+        Pattern.compile("declare-complete stats@1 --until (\\S+) --reason TEXT'( once)?")
             .matcher(assertRollbackIsRefused());
     assertThat(command.find()).isTrue();
+    assertThat(command.group(2) != null).isEqualTo(leadSeconds > 0);
     runForMillis(leadSeconds * 1000);
 
     callAdmin(

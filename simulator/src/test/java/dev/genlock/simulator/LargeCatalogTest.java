@@ -110,13 +110,13 @@ class LargeCatalogTest {
     applyDefinitions(formatSource(1, "a"), formatViews(257));
     Manifest first = createManifest(0);
     Manifest second = createManifest(1);
-    promoteEverywhere(first);
+    promoteInAllDeployments(first);
     List<FeatureReader> readers = new ArrayList<>();
     for (int index = 0; index < 260; index++) {
       readers.add(fixture.awaitResult(fixture.client.openReaderAsync("d" + index, first)));
     }
 
-    promoteEverywhere(second);
+    promoteInAllDeployments(second);
     fixture.runForSeconds(2);
 
     assertThat(readers).extracting(FeatureReader::getActiveManifestId).containsOnly(second.id());
@@ -131,7 +131,7 @@ class LargeCatalogTest {
     return fixture.callAdmin(new AdminRequest.CreateManifest(features, false));
   }
 
-  private void promoteEverywhere(Manifest manifest) {
+  private void promoteInAllDeployments(Manifest manifest) {
     Map<String, String> deployments = new HashMap<>();
     IntStream.range(0, 260).forEach(index -> deployments.put("d" + index, manifest.id()));
     fixture.callAdmin(new AdminRequest.PromoteDeployments(deployments, 0.0));

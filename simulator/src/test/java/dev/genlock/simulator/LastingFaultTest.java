@@ -242,7 +242,7 @@ class LastingFaultTest extends SourceClusterFixture {
   @Test
   void nodeWithOneCutLinkStaysExcludedAfterItsReplacement() {
     startCluster(12);
-    new RandomPlacement(cluster).addCachesEverywhere();
+    new RandomPlacement(cluster).addCachesOnAllNodes();
     runForMillis(3000);
     cutLink(getStore(1).getHost(), getStore(4).getHost());
     writeForSeconds(20);
@@ -303,7 +303,7 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("starved-node-is-evicted")
+  @ExpectedToFail(value = "starved-node-is-evicted", withExceptions = AssertionError.class)
   void nodeWithoutCpuKeepsItsReplicas() {
     startCluster(3);
 
@@ -311,6 +311,18 @@ class LastingFaultTest extends SourceClusterFixture {
 
     assertWritesSucceedWithin(2000);
     assertThat(cluster.getImage().isLive("store-1")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "starved-registry-changes-leaders", withExceptions = AssertionError.class)
+  void registryLeaderWithoutCpuKeepsLeading() {
+    startCluster(3);
+    SimulatedHost leader = cluster.consensus.findLeaderHost();
+
+    leader.findProcess().pause(4_000_000_000L);
+    runForMillis(5_000);
+
+    assertThat(cluster.consensus.findLeaderHost()).isSameAs(leader);
   }
 
   @Test
@@ -389,7 +401,7 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("staggered-power-loss")
+  @ExpectedToFail(value = "staggered-power-loss", withExceptions = AssertionError.class)
   void majorityServesAfterAStaggeredPowerLoss() {
     startCluster(3);
     getStore(1).getHost().stopProcess(true);

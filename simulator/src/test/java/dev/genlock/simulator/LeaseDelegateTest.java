@@ -7,6 +7,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DelegateTerm;
+import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -144,13 +145,16 @@ class LeaseDelegateTest extends SourceClusterFixture {
     others.forEach(
         store -> cluster.network.slowDown(leader, store.getHost(), CUT_NANOS, SECOND_NANOS / 5));
     runForMillis(1000);
-    long epoch = cluster.getImage().epoch();
+    Deployment original = cluster.getImage().deployments().get("eta");
     CompletableFuture<?> _ =
         client.callAdminAsync(new AdminRequest.PromoteView("orders_view", 2, null, null));
-    runUntil(() -> informed.getEpoch() > epoch);
+    // Other changes raise the epoch too.
+    runUntil(() -> !original.equals(cluster.getImage().deployments().get("eta")));
+    long promotionEpoch = cluster.getImage().epoch();
+    runUntil(() -> informed.getEpoch() >= promotionEpoch);
     stopRegistry(Outage.KILLED, 1000);
     runForMillis(2);
-    assertThat(others).allMatch(store -> store.getEpoch() == epoch);
+    assertThat(others).allMatch(store -> store.getEpoch() < promotionEpoch);
 
     assertReadsSucceed(5, false);
 

@@ -16,7 +16,7 @@ class PausedCopyTest extends SourceClusterFixture {
       runForMillis(400);
     }
 
-    new RandomPlacement(cluster).addCachesEverywhere();
+    new RandomPlacement(cluster).addCachesOnAllNodes();
     runForMillis(10_000);
 
     assertThat(cluster.getImage().rosters().values())

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,15 +188,123 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "watch-forgets-counts", withExceptions = AssertionError.class)
-  void countsSurviveTheRestartOfTheWholeCluster() {
+  void watchThatLostCountsInARestartOfTheWholeClusterDoesNotPass() {
     promoteWithWatch(bad, 30, 0.4);
     readKeys(bad, 100);
     runForMillis(3000);
     cluster.listServers().forEach(server -> server.crash(false, 0));
     runForMillis(15_000);
 
-    assertThat(readPresentKeyAndAwaitVerdict().state()).isEqualTo(PromotionWatch.State.ROLLED_BACK);
+    assertThat(readPresentKeyAndAwaitVerdict().state())
+        .isEqualTo(PromotionWatch.State.INCONCLUSIVE);
+    assertThat(getStatus().activeManifest()).isEqualTo(bad.id());
+  }
+
+  @Test
+  void excessAfterARestartOfTheWholeClusterIsRolledBack() {
+    promoteWithWatch(bad, 30, 0.4);
+    cluster.listServers().forEach(server -> server.crash(false, 0));
+    runForMillis(15_000);
+    readKeys(bad, 100);
+    runForMillis(20_000);
+
+    assertRolledBack();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 30})
+  void watchThatAnOutageOutlastsRunsAgain(int storeDelaySeconds) {
+    promoteWithWatch(bad, 10, 0.4);
+    FeatureReader reader = readKeys(bad, 2);
+    long outageNanos = 20_000_000_000L;
+    cluster.registryServers.forEach(server -> server.crash(false, outageNanos));
+    cluster.storeServers.forEach(
+        server -> server.crash(false, outageNanos + storeDelaySeconds * 1_000_000_000L));
+    runForMillis(28_000 + 1000 * storeDelaySeconds);
+    awaitResult(reader.getVectorsAsync(createKeys(100)));
+    runForMillis(20_000);
+
+    assertRolledBack();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"never, PASSED", "before, PASSED", "during, INCONCLUSIVE", "afterElection, PASSED"})
+  void newLeaderPassesOnlyAWatchWhoseStoreProcessesItHasHeard(
+      String storeFailure, PromotionWatch.State expected) {
+    Consumer<String> failStoreIf =
+        phase -> {
+          if (phase.equals(storeFailure)) {
+            getStore(1).crash(false, CUT_NANOS);
+          }
+          runForMillis(5000);
+        };
+    failStoreIf.accept("before");
+    promoteWithWatch(bad, 35, 0.6);
+    readKeys(bad, 100);
+    failStoreIf.accept("during");
+    cluster.consensus.findLeaderHost().findProcess().pause(CUT_NANOS);
+    runForMillis(10_000);
+    failStoreIf.accept("afterElection");
+
+    if (expected == PromotionWatch.State.INCONCLUSIVE) {
+      assertThat(readPresentKeyAndAwaitVerdict().state()).isEqualTo(PromotionWatch.State.WATCHING);
+    }
+    assertThat(readPresentKeyAndAwaitVerdict().state()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "store-crash-loses-watch-counts", withExceptions = AssertionError.class)
+  void watchThatLostCountsInAStoreCrashDoesNotPass() {
+    promoteWithWatch(bad, 30, 0.4);
+    readKeys(bad, 100);
+    // The client reports after 1 s, and the store nodes crash before the leader's next poll.
+    runForMillis(1010);
+    cluster.storeServers.forEach(store -> store.crash(false, 0));
+    runForMillis(15_000);
+
+    assertThat(readPresentKeyAndAwaitVerdict().state()).isNotEqualTo(PromotionWatch.State.PASSED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "store-changes-prolong-a-watch", withExceptions = AssertionError.class)
+  void watchEndsAlthoughOneStoreNodeKeepsRestarting() {
+    promoteWithWatch(bad, 20, 0.6);
+    cluster.listServers().forEach(server -> server.crash(false, 0));
+    for (int restartCount = 0; restartCount < 6; restartCount++) {
+      runForMillis(15_000);
+      getStore(1).crash(false, 0);
+    }
+
+    assertThat(getState()).isEqualTo(PromotionWatch.State.INCONCLUSIVE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "store-outage-consumes-a-watch", withExceptions = AssertionError.class)
+  void watchThatAnOutageOfOnlyTheStoreNodesOutlastsRunsAgain() {
+    promoteWithWatch(bad, 10, 0.4);
+    cluster.storeServers.forEach(store -> store.crash(false, 40_000_000_000L));
+    runForMillis(48_000);
+    readKeys(bad, 100);
+    runForMillis(20_000);
+
+    assertRolledBack();
+  }
+
+  @Test
+  void clientKeepsItsUnsentCountsWhenAWatchIsExtended() {
+    promoteWithWatch(bad, 20, 0.6);
+    cluster.listServers().forEach(server -> server.crash(false, 0));
+    runForMillis(10_000);
+    FeatureReader reader = readKeys(bad, 2);
+    runForMillis(2400);
+    cluster.consensus.findLeaderHost().findProcess().pause(CUT_NANOS);
+    for (int readCount = 0; readCount < 100; readCount++) {
+      awaitResult(reader.getVectorsAsync(createKeys(2)));
+      runForMillis(50);
+    }
+    runForMillis(25_000);
+
+    assertThat(getStatus().watch().finding()).contains("101 of 202 values");
   }
 
   @Test

@@ -34,7 +34,7 @@ class RecoverySurvivorTest extends SourceClusterFixture {
   void cacheIsPreferredToEmptyDisks() {
     startCluster(4);
     replaceRows();
-    new RandomPlacement(cluster).addCachesEverywhere();
+    new RandomPlacement(cluster).addCachesOnAllNodes();
     runUntil(() -> findRoster(0).readers().size() == 4);
     Roster roster = findRoster(0);
     for (SimulatedStoreServer store : cluster.storeServers) {
@@ -52,7 +52,7 @@ class RecoverySurvivorTest extends SourceClusterFixture {
   @Test
   void recoveredCacheIsOnDiskBeforeItLeads() {
     startCluster(4);
-    new RandomPlacement(cluster).addCachesEverywhere();
+    new RandomPlacement(cluster).addCachesOnAllNodes();
     runUntil(() -> findRoster(0).readers().size() == 4);
     Roster roster = findRoster(0);
     Map<Boolean, List<SimulatedStoreServer>> storesByIsVoter =

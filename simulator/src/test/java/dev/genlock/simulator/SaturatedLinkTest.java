@@ -185,7 +185,7 @@ class SaturatedLinkTest {
   }
 
   @Test
-  @ExpectedToFail("paced-copy-is-slow")
+  @ExpectedToFail(value = "paced-copy-is-slow", withExceptions = AssertionError.class)
   void reshardOfALargeLoadEndsWithinAMinute() {
     checkCopy(Copy.RESHARD, 60, this::writeLargeLoad);
   }

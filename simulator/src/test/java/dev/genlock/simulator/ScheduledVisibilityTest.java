@@ -28,7 +28,7 @@ class ScheduledVisibilityTest {
   private int failedReadCount;
   private boolean isReading = true;
 
-  enum Disturbance {
+  enum InjectedFault {
     NONE,
     /** Every store node stops for up to 60 ms, about once in 2 s. */
     SHORT_PAUSES,
@@ -42,7 +42,7 @@ class ScheduledVisibilityTest {
 
   @ParameterizedTest
   @EnumSource
-  void rowsInFlightNeedNoSecondMessage(Disturbance disturbance) {
+  void rowsInFlightNeedNoSecondMessage(InjectedFault injectedFault) {
     try (CachedClusterFixture fixture = new CachedClusterFixture(STORE_COUNT)) {
       RandomGenerator random = fixture.scheduler.splitRandom();
       List<FeatureReader> readers = new ArrayList<>();
@@ -58,8 +58,7 @@ class ScheduledVisibilityTest {
       fixture.measureWrites(6400, 100, 1);
       readers.forEach(reader -> readContinuously(fixture, reader, random));
       fixture.scheduler.schedule(
-          TimeUnit.MILLISECONDS.toNanos(600),
-          () -> injectDisturbance(fixture, disturbance, random));
+          TimeUnit.MILLISECONDS.toNanos(600), () -> injectFault(fixture, injectedFault, random));
 
       CachedClusterFixture.Measurement writes = fixture.measureWrites(6400, 100, SECONDS);
       isReading = false;
@@ -71,7 +70,7 @@ class ScheduledVisibilityTest {
       long p99Micros = latencyMicros.get(readCount * 99 / 100);
       System.out.printf(
           "%s: %.3f%% pending, %.2f%% held for %.1f ms, read p99 %.1f and p99.9 %.1f ms, %s%n",
-          disturbance,
+          injectedFault,
           100 * pendingFraction,
           100 * heldCount / readCount,
           1000 * fixture.sumCounts("genlock.store.reads.hold.seconds") / heldCount,
@@ -80,7 +79,8 @@ class ScheduledVisibilityTest {
           writes);
       assertThat(failedReadCount).isZero();
       assertThat(heldCount).isPositive();
-      assertThat(pendingFraction).isLessThanOrEqualTo(disturbance == Disturbance.NONE ? 0 : 0.003);
+      assertThat(pendingFraction)
+          .isLessThanOrEqualTo(injectedFault == InjectedFault.NONE ? 0 : 0.003);
       assertThat(p99Micros).isLessThan(10_000);
     }
   }
@@ -103,8 +103,8 @@ class ScheduledVisibilityTest {
         random.nextLong(2 * READ_INTERVAL_NANOS), () -> readContinuously(fixture, reader, random));
   }
 
-  private void injectDisturbance(
-      CachedClusterFixture fixture, Disturbance disturbance, RandomGenerator random) {
+  private void injectFault(
+      CachedClusterFixture fixture, InjectedFault injectedFault, RandomGenerator random) {
     SimulatedCluster cluster = fixture.cluster;
     int keyspaceId =
         cluster.getImage().views().values().stream()
@@ -117,7 +117,7 @@ class ScheduledVisibilityTest {
             .getImage()
             .rosters()
             .get(cluster.getImage().keyspaces().get(keyspaceId).shardIds().getFirst());
-    switch (disturbance) {
+    switch (injectedFault) {
       case NONE -> {}
       case SHORT_PAUSES -> pauseRandomStore(fixture, random);
       case PAUSED_CACHE -> pauseHost(findHost(cluster, roster.target().caches().getLast()), 2500);

@@ -21,7 +21,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /**
  * A MinIO process on the loopback interface, one per JVM. The AWS SDK of this JVM uses it from the
- * first call of {@link #getInstance} on, and a child process with {@link #getEnvironment} does too.
+ * first call of {@link #getInstance} on.
  */
 public final class S3Server {
   private static final String ACCESS_KEY = "genlock-test";
@@ -93,16 +93,6 @@ public final class S3Server {
     String name = "test-" + UUID.randomUUID();
     client.createBucket(request -> request.bucket(name));
     return "s3://" + name;
-  }
-
-  /** Returns the variables with which the AWS SDK of a child process contacts only this server. */
-  public Map<String, String> getEnvironment() {
-    return Map.of(
-        "AWS_ENDPOINT_URL", endpoint,
-        "AWS_EC2_METADATA_DISABLED", "true",
-        "AWS_REGION", REGION,
-        "AWS_ACCESS_KEY_ID", ACCESS_KEY,
-        "AWS_SECRET_ACCESS_KEY", SECRET_KEY);
   }
 
   private static int findFreePort() throws IOException {

@@ -79,7 +79,7 @@ final class CelEnvironment {
   static final CelRuntime RUNTIME =
       LIBRARY_RUNTIME
           .toRuntimeBuilder()
-          .addFunctionBindings(Corrections.createBindings(LIBRARY_RUNTIME))
+          .addFunctionBindings(DialectOverrides.createBindings(LIBRARY_RUNTIME))
           .build();
 
   private CelEnvironment() {}

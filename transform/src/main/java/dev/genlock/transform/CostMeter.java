@@ -65,9 +65,10 @@ final class CostMeter implements CelEvaluationListener {
   private boolean hasRelease1Limits;
 
   /**
-   * Returns the steps of each feature. Those that read a string, bytes or list column get equal
-   * shares of one limit, and the other interpreted ones of a second. No feature uses what another
-   * leaves, because a training set may lack the other's columns.
+   * Returns the step limit of each of {@code programs}. The programs that read a string, bytes or
+   * list column share {@link #MAX_GROUP_STEPS} equally, and so do the other interpreted programs.
+   * Unused steps are not transferred, because a training set may evaluate only some of the
+   * features.
    */
   static long[] computeStepLimits(List<FeatureProgram> programs) {
     Map<Boolean, Long> groupSizes =

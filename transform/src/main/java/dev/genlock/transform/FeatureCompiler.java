@@ -77,7 +77,7 @@ final class FeatureCompiler {
       return new FeatureProgram.Copy(scope.findColumnIndex(feature.toCanonicalExpression()));
     }
     if (hasRelease1Limits) {
-      expression = expression.withAst(Corrections.bindAcceptedPatterns(expression.ast()));
+      expression = expression.withAst(DialectOverrides.bindAcceptedPatterns(expression.ast()));
     }
     FeatureProgram primitive = PrimitiveCompiler.compile(expression, layout, feature.type());
     return primitive == null ? compileForInterpreter(expression) : primitive;
@@ -149,7 +149,7 @@ final class FeatureCompiler {
       }
       checkResultType(ast, ast.getExpr(), type);
       LoopRules.check(ast);
-      Corrections.Result corrected = Corrections.bindCalls(ast, dialect);
+      DialectOverrides.Result corrected = DialectOverrides.bindCalls(ast, dialect);
       return new CheckedExpression(
           corrected.ast(),
           variables,

@@ -91,7 +91,7 @@ public final class ViewChecker {
     List<FeatureDefinition> features = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
       features.add(
-          feature.withDialect(
+          feature.withStoredDialect(
               inputs.listInputs(features.size()).stream()
                   .mapToInt(index -> checkedInputs.get(index).getEffectiveDialect())
                   .reduce(Dialects.FIRST, Math::max)));
@@ -126,7 +126,7 @@ public final class ViewChecker {
         FeatureCompiler.check(scope, feature, dialect, MAX_EMPTY_LITERAL_COUNT);
     if (expression == null) {
       usedColumns.set(scope.findColumnIndex(feature.toCanonicalExpression()));
-      return feature.withDialect(firstDialect);
+      return feature.withStoredDialect(firstDialect);
     }
     nodeCount += expression.nodeCount();
     if (nodeCount > MAX_NODE_COUNT) {
@@ -137,7 +137,7 @@ public final class ViewChecker {
     CallSite.streamNodes(expression.ast().getExpr())
         .forEach(node -> checkCall(node.callOrDefault(), expression));
     FeatureCompiler.compileForInterpreter(expression).listSourceColumns().forEach(usedColumns::set);
-    return feature.withDialect(expression.dialect());
+    return feature.withStoredDialect(expression.dialect());
   }
 
   /** Refuses an invalid literal pattern or zone, and a product of columns whose lengths differ. */

@@ -29,11 +29,13 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** This module's tests run with the smallest heap of a store node, 128 MiB. */
+@Tag("slow")
 class CostLimitTest {
   private static final String ERROR = "TRANSFORM_ERROR";
   private static final Map<String, Object> LONG_TEXT = Map.of("cuisine", "a".repeat(1_000_000));
@@ -88,7 +90,8 @@ class CostLimitTest {
   @Test
   void onlyAGenerationOfRelease1KeepsAValueThatWasServedBeforeTheStepLimit() {
     FeatureDefinition feature =
-        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.contains(missing_text)").withDialect(1);
+        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.contains(missing_text)")
+            .withStoredDialect(1);
     Map<String, Object> row =
         Map.of("cuisine", "a".repeat(68_000), "missing_text", "a".repeat(8000));
 
@@ -103,7 +106,8 @@ class CostLimitTest {
   @Test
   void generationOfRelease1KeepsAValueThatWasServedBeforeTheMemoryLimit() {
     FeatureDefinition feature =
-        FeatureDefinition.of("f", ValueType.BOOL, "size(cuisine.split(',')) > 1").withDialect(1);
+        FeatureDefinition.of("f", ValueType.BOOL, "size(cuisine.split(',')) > 1")
+            .withStoredDialect(1);
     Map<String, Object> row = Map.of("cuisine", "a,".repeat(400_000));
 
     assertThat(evaluateColumn(compileWithRelease1Limits(feature), row)).isEqualTo("true");
@@ -126,7 +130,7 @@ class CostLimitTest {
   void evaluationOfRelease1CannotExhaustTheHeap() {
     String loop = "size(vector.map(x, '" + "a".repeat(4000) + "'.split(''))) > 0";
     FeatureDefinition listFeature =
-        FeatureDefinition.of("f", ValueType.LIST_STRING, "cuisine.split(',')").withDialect(1);
+        FeatureDefinition.of("f", ValueType.LIST_STRING, "cuisine.split(',')").withStoredDialect(1);
     Map<String, Object> row = Map.of("cuisine", "a,".repeat(500_000));
 
     assertRefusedInRelease1(loop, LONG_LIST, ErrorCode.INSUFFICIENT_MEMORY);
@@ -151,9 +155,10 @@ class CostLimitTest {
             .collect(Collectors.joining("|"));
     FeatureDefinition feature =
         FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches('" + pattern + "')")
-            .withDialect(1);
+            .withStoredDialect(1);
     FeatureDefinition columnFeature =
-        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches(missing_text)").withDialect(1);
+        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches(missing_text)")
+            .withStoredDialect(1);
     Map<String, Object> row = Map.of("cuisine", "a".repeat(64) + "-10", "missing_text", pattern);
 
     assertThat(evaluateColumn(compileWithRelease1Limits(feature), row)).isEqualTo("true");
@@ -164,7 +169,7 @@ class CostLimitTest {
         .isEqualTo("true");
     FeatureDefinition hugeFeature =
         FeatureDefinition.of("f", ValueType.BOOL, "cuisine.matches('((a{1000}){1000}){1000}')")
-            .withDialect(1);
+            .withStoredDialect(1);
     assertThat(evaluateColumn(compileWithRelease1Limits(hugeFeature), row)).isEqualTo(ERROR);
   }
 
@@ -178,7 +183,7 @@ class CostLimitTest {
 
   private static String evaluateInRelease1(String expression, Map<String, Object> row) {
     FeatureDefinition feature =
-        FeatureDefinition.of("f", ValueType.BOOL, expression).withDialect(1);
+        FeatureDefinition.of("f", ValueType.BOOL, expression).withStoredDialect(1);
     return evaluateColumn(compileWithRelease1Limits(feature), row);
   }
 

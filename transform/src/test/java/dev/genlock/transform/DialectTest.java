@@ -47,8 +47,10 @@ class DialectTest {
   @MethodSource("readGoldenCases")
   void computesGoldenValueInEachDialect(GoldenCase golden) {
     FeatureDefinition admitted = admitFeature(golden.feature());
-    assertThat(evaluate(golden.feature().withDialect(1), VALUES)).isEqualTo(golden.firstResult());
-    assertThat(evaluate(golden.feature().withDialect(2), VALUES)).isEqualTo(golden.latestResult());
+    assertThat(evaluate(golden.feature().withStoredDialect(1), VALUES))
+        .isEqualTo(golden.firstResult());
+    assertThat(evaluate(golden.feature().withStoredDialect(2), VALUES))
+        .isEqualTo(golden.latestResult());
     assertThat(evaluate(admitted, VALUES)).isEqualTo(golden.latestResult());
   }
 
@@ -148,11 +150,12 @@ class DialectTest {
   @Test
   void earlierDialectKeepsItsValuesAndLacksTheNewFunctions() {
     FeatureDefinition nestedZero = FeatureDefinition.of("f", ValueType.BOOL, "[-0.0] in [[0.0]]");
-    assertThat(evaluate(admitFeature(nestedZero.withDialect(3)), VALUES)).isEqualTo("false");
+    assertThat(evaluate(admitFeature(nestedZero.withStoredDialect(3)), VALUES)).isEqualTo("false");
     assertThatThrownBy(
             () ->
                 admitFeature(
-                    FeatureDefinition.of("f", ValueType.FLOAT64, "math.cos(1.0)").withDialect(3)))
+                    FeatureDefinition.of("f", ValueType.FLOAT64, "math.cos(1.0)")
+                        .withStoredDialect(3)))
         .hasMessageContaining("function math.cos needs dialect 4");
   }
 
@@ -181,7 +184,8 @@ class DialectTest {
 
   @Test
   void unknownDialectIsRefused() {
-    FeatureDefinition feature = FeatureDefinition.of("f", ValueType.INT64, "1").withDialect(5);
+    FeatureDefinition feature =
+        FeatureDefinition.of("f", ValueType.INT64, "1").withStoredDialect(5);
     assertThatThrownBy(() -> TransformFixture.compile(feature))
         .hasMessageContaining("view v, feature f: expression dialect 5 is unknown");
   }

@@ -22,11 +22,13 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Compares the primitive machine with the CEL runtime on random expressions and boundary values.
  */
+@Tag("slow")
 class PrimitiveCompilerTest {
   private static final SourceDefinition SOURCE =
       new SourceDefinition(
@@ -49,7 +51,7 @@ class PrimitiveCompilerTest {
       ValueType type = generator.choose(TYPES);
       String text = "true ? (%s) : null".formatted(generator.generateExpression(type, 3));
       FeatureDefinition feature =
-          FeatureDefinition.of("f", type, text).withDialect(1 + i % Dialects.LATEST);
+          FeatureDefinition.of("f", type, text).withStoredDialect(1 + i % Dialects.LATEST);
       FeatureProgram fast = FeatureCompiler.compile(Scope.of(SOURCE), layout, feature, false);
       assertInstanceOf(FeatureProgram.Primitive.class, fast, text);
       FeatureProgram reference =
@@ -84,7 +86,8 @@ class PrimitiveCompilerTest {
       String text =
           "x_bool || %s > 0.5 ? math.sin(0.0) + %s : null"
               .formatted(generateCall(1), generateCall(2));
-      FeatureDefinition feature = FeatureDefinition.of("f", ValueType.FLOAT64, text).withDialect(4);
+      FeatureDefinition feature =
+          FeatureDefinition.of("f", ValueType.FLOAT64, text).withStoredDialect(4);
       FeatureProgram fast = FeatureCompiler.compile(Scope.of(source), layout, feature, false);
       assertInstanceOf(FeatureProgram.Primitive.class, fast, text);
       FeatureProgram reference =

@@ -119,7 +119,7 @@ class ViewProjectorTest {
     for (FeatureDefinition feature : features) {
       named.add(
           FeatureDefinition.of("f" + named.size(), feature.type(), feature.expression())
-              .withDialect(feature.getEffectiveDialect()));
+              .withStoredDialect(feature.getEffectiveDialect()));
     }
     return new ViewDefinition("v", source, named, null, null, null);
   }
@@ -258,7 +258,7 @@ class ViewProjectorTest {
                         : copied.name());
             default -> FeatureDefinition.of("f", type, copied.name());
           };
-      features.add(feature.withDialect(1 + random.nextInt(Dialects.LATEST)));
+      features.add(feature.withStoredDialect(1 + random.nextInt(Dialects.LATEST)));
     }
     return createView(source, features);
   }

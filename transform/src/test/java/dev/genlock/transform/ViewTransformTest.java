@@ -46,7 +46,8 @@ class ViewTransformTest {
   @Test
   void functionCallsAreStoredAndNotComputedOnRead() {
     FeatureDefinition feature =
-        FeatureDefinition.of("f", ValueType.FLOAT64, "vector.dot(vector, vector)").withDialect(4);
+        FeatureDefinition.of("f", ValueType.FLOAT64, "vector.dot(vector, vector)")
+            .withStoredDialect(4);
     assertThat(TransformFixture.compile(feature).getStoredColumns()).hasSize(1);
   }
 

@@ -104,7 +104,14 @@ public final class BackupCommand implements Callable<Integer> {
         RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       BackupWriter writer = new BackupWriter(client, bar);
       if (isSeries()) {
-        BackupDirectory backup = series.addBackup(writer);
+        BackupDirectory backup =
+            series.addBackup(
+                writer,
+                damaged ->
+                    output.printMessage(
+                        "warning: backup.json of "
+                            + damaged
+                            + " is damaged or missing, so that backup cannot be restored"));
         location = backup.getLocation();
         index = backup.readIndex();
       } else {

@@ -1,6 +1,7 @@
 package dev.genlock.cli.cluster;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
@@ -26,11 +27,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Starts a history node and its HTTP port. */
+/** A running history node and its HTTP port. */
 final class HistoryServer {
   private static final int MAX_QUERY_BYTES = 17 << 20;
+  private static final int QUERY_DRAIN_SECONDS = 8;
 
-  private HistoryServer() {}
+  private final HistoryNode node;
+  private final HttpServer endpoint;
+
+  private HistoryServer(HistoryNode node, HttpServer endpoint) {
+    this.node = node;
+    this.endpoint = endpoint;
+  }
 
   /** Makes a local path absolute, because other processes read it too. */
   static DataLocation parseLocation(String text) {
@@ -40,7 +48,7 @@ final class HistoryServer {
         : location;
   }
 
-  static HistoryNode start(
+  static HistoryServer start(
       Address address,
       List<Address> storeAddresses,
       String output,
@@ -50,8 +58,8 @@ final class HistoryServer {
     CompletableFuture<HistoryNode> started = new CompletableFuture<>();
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     CompletableFuture<LogMonitor> monitor = started.thenApply(LogMonitor::new);
-    MetricsEndpoint.start(address, credentials, meters, started::isDone)
-        .createContext(LogQuery.PATH, exchange -> answerQuery(exchange, credentials, monitor));
+    HttpServer endpoint = MetricsEndpoint.start(address, credentials, meters, started::isDone);
+    endpoint.createContext(LogQuery.PATH, exchange -> answerQuery(exchange, credentials, monitor));
     GenlockClient client =
         connectClient(
             storeAddresses,
@@ -65,7 +73,23 @@ final class HistoryServer {
             URI.create((credentials == null ? "http://" : "https://") + address),
             meters));
     monitor.join().startGauges(meters);
-    return started.join();
+    return new HistoryServer(started.join(), endpoint);
+  }
+
+  CompletableFuture<Void> getTermination() {
+    return node.getTermination();
+  }
+
+  /** Finishes the queries in progress, and collects the reads that were logged until now. */
+  void close() {
+    try (node) {
+      if (!node.getTermination().isDone()) {
+        endpoint.stop(QUERY_DRAIN_SECONDS);
+        node.publishRecentReads();
+      }
+    } catch (IOException | InterruptedException e) {
+      LoggerFactory.getLogger(HistoryServer.class).warn("Cannot publish the logged reads", e);
+    }
   }
 
   private static void answerQuery(

@@ -140,6 +140,12 @@ final class IngestOptions {
   private boolean acceptsRowsOlderThanDelete;
 
   @Option(
+      names = "--accept-deletes-older-than-row",
+      description =
+          "Ingest: keep a row if a record without a value follows it, but has a timestamp before its event time.")
+  private boolean acceptsDeletesOlderThanRow;
+
+  @Option(
       names = "--accept-retractions-by-timestamp",
       description =
           "Ingest: state that an event's record timestamps increase strictly from one partition to another.")
@@ -196,7 +202,8 @@ final class IngestOptions {
             acceptsRowsOlderThanDelete,
             replaysOldOffsets,
             acceptsEmptyValues,
-            acceptsRetractionsByTimestamp));
+            acceptsRetractionsByTimestamp,
+            acceptsDeletesOlderThanRow));
   }
 
   private static @Nullable Instant parseTime(String option, @Nullable String text) {

@@ -20,7 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /metrics} and {@code /health} for a registry or store node. */
+/** Serves {@code /metrics}, {@code /health} and {@code /live} for every role but the gateway. */
 final class MetricsEndpoint {
   private MetricsEndpoint() {}
 
@@ -67,15 +67,21 @@ final class MetricsEndpoint {
           }
           sendText(exchange, 200, meters.scrape());
         });
+    addProbe(server, "/health", isReady);
+    addProbe(server, "/live", () -> true);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+    return server;
+  }
+
+  /** Answers {@code path} with 200 or 503, without authentication. */
+  static void addProbe(HttpServer server, String path, BooleanSupplier isReady) {
     server.createContext(
-        "/health",
+        path,
         exchange -> {
           boolean ready = isReady.getAsBoolean();
           sendText(exchange, ready ? 200 : 503, ready ? "ready\n" : "not ready\n");
         });
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
-    return server;
   }
 
   private static HttpServer createServer(

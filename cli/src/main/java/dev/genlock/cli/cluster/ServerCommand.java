@@ -7,7 +7,6 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.gateway.GatewayServer;
 import dev.genlock.gateway.GatewaySettings;
-import dev.genlock.history.node.HistoryNode;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.launcher.cluster.NodeResources;
@@ -44,7 +43,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class ServerCommand implements Callable<Integer> {
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  /** Exceeds the sum of any role's own timeouts. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(18);
 
   @Spec private CommandSpec specification;
   @Mixin private ServerOptions options;
@@ -99,7 +99,7 @@ public final class ServerCommand implements Callable<Integer> {
             options.getPeerAddress().port(),
             requireOption(options.dataDirectory, "--data-dir"),
             options.formatsDirectory(),
-            options.vouchForDisk,
+            options.skipRestartCheck,
             options.getRollbackWindow(),
             credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
@@ -138,7 +138,10 @@ public final class ServerCommand implements Callable<Integer> {
                 ? null
                 : new WarmupSettings(
                     warmupLimit, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
-    MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady);
+    MetricsEndpoint.addProbe(
+        MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady),
+        "/replicated",
+        server::hasAllReplicas);
     return new RunningNode(server::close, server.getTermination());
   }
 
@@ -149,17 +152,22 @@ public final class ServerCommand implements Callable<Integer> {
                 options.getAddress(),
                 requireOption(options.storeAddresses, "--stores"),
                 credentials));
-    return new RunningNode(server::close, new CompletableFuture<>());
+    return new RunningNode(
+        () -> {
+          server.disconnectClients();
+          server.close();
+        },
+        new CompletableFuture<>());
   }
 
   private RunningNode startHistory() {
-    HistoryNode node =
+    HistoryServer server =
         HistoryServer.start(
             options.getMetricsAddress(),
             requireOption(options.storeAddresses, "--stores"),
             requireOption(options.output, "--output"),
             credentials);
-    return new RunningNode(node::close, node.getTermination());
+    return new RunningNode(server::close, server.getTermination());
   }
 
   private RunningNode startIngester() {

@@ -152,7 +152,7 @@ final class ServerOptions {
       names = "--vouch-for-disk",
       description =
           "Registry: state that the disk is not an old copy, so that the node votes without hearing from the others.")
-  boolean vouchForDisk;
+  boolean skipRestartCheck;
 
   @Option(
       names = "--rollback-window",
@@ -246,6 +246,9 @@ final class ServerOptions {
     if (role != NodeRole.GATEWAY && hostAddresses[0].isAnyLocalAddress()) {
       throw GenlockException.invalidArgument(
           "--host must be an address by which other nodes reach this one, but is " + host);
+    }
+    if (zone != null && zone.isBlank()) {
+      throw GenlockException.invalidArgument("--zone is empty; name the node's failure domain");
     }
     if (insecure && credentialsDirectory != null) {
       throw GenlockException.invalidArgument("--insecure and --credentials are mutually exclusive");

@@ -50,12 +50,12 @@ public abstract class ChangeCommand extends GatewayCommand {
     try {
       return getGateway().post(path + query, body, idempotencyKey);
     } catch (GenlockException error) {
-      throw dryRun ? error : addRetryAdvice(error, idempotencyKey);
+      throw dryRun ? error : addRetryHint(error, idempotencyKey);
     }
   }
 
   /** Names {@code idempotencyKey} if {@code error} leaves the outcome unknown. */
-  public static GenlockException addRetryAdvice(GenlockException error, String idempotencyKey) {
+  public static GenlockException addRetryHint(GenlockException error, String idempotencyKey) {
     if (ExitCodes.fromErrorCode(error.getCode()) != ExitCodes.UNAVAILABLE
         || error.getCause() instanceof ConnectException) {
       return error;

@@ -139,7 +139,7 @@ public final class PushCommand extends GatewayCommand {
         if (dryRun || idempotencyKey == null) {
           throw error;
         }
-        throw ChangeCommand.addRetryAdvice(error, idempotencyKey);
+        throw ChangeCommand.addRetryHint(error, idempotencyKey);
       }
       throw new GenlockException(error.getCode(), rowError.group(2), error)
           .withContext(rowLocations.get(Integer.parseInt(rowError.group(1))));

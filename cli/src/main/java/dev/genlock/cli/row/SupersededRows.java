@@ -6,8 +6,8 @@ import dev.genlock.cli.command.Output;
 final class SupersededRows {
   private SupersededRows() {}
 
-  /** Prints nothing if {@code rowCount} is 0. {@code remedy} ends the warning. */
-  static void printWarning(Output output, String prefix, long rowCount, String remedy) {
+  /** Prints nothing if {@code rowCount} is 0. {@code hint} ends the warning. */
+  static void printWarning(Output output, String prefix, long rowCount, String hint) {
     if (rowCount > 0) {
       output.printMessage(
           ("warning: %s%s superseded and not served. Such a row loses to a newer row of its key, or is"
@@ -15,7 +15,7 @@ final class SupersededRows {
               .formatted(
                   prefix,
                   Output.formatCount(rowCount, "row") + (rowCount == 1 ? " is" : " are"),
-                  remedy));
+                  hint));
     }
   }
 }

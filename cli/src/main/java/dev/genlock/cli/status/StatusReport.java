@@ -1,6 +1,7 @@
 package dev.genlock.cli.status;
 
 import dev.genlock.cli.command.ByteSizes;
+import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.row.FeatureStatus;
@@ -83,9 +84,12 @@ final class StatusReport {
       for (StatusReply.Writer writer : source.writers()) {
         if (writer.rejectedRecordCount() > 0) {
           notes.add(
-              "%s: writer %s rejected %d records, most recently: %s"
+              "%s: writer %s rejected %s, most recently: %s"
                   .formatted(
-                      name, writer.name(), writer.rejectedRecordCount(), writer.lastRejection()));
+                      name,
+                      writer.name(),
+                      Output.formatCount(writer.rejectedRecordCount(), "record"),
+                      writer.lastRejection()));
         }
       }
     }

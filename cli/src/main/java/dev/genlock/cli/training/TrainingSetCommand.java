@@ -244,7 +244,14 @@ public final class TrainingSetCommand implements Callable<Integer> {
       cells.addAll(feature.statusCounts().values());
       table.addRow(cells.toArray());
     }
-    return "Wrote %d rows to %s, from %d history rows. Ship %s with the model.%n%s"
-        .formatted(result.rowCount(), outputFile, result.historyRowCount(), manifestCopy, table);
+    return "Wrote %s to %s%s. Ship %s with the model.%n%s"
+        .formatted(
+            Output.formatCount(result.rowCount(), "row"),
+            outputFile,
+            result.historyRowCount() == 0
+                ? ""
+                : ", from " + Output.formatCount(result.historyRowCount(), "history row"),
+            manifestCopy,
+            table);
   }
 }

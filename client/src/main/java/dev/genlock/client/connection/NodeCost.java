@@ -44,7 +44,10 @@ public final class NodeCost {
     updateIdleCost();
   }
 
-  /** A frame that joins buffered ones needs no socket write of its own. */
+  /**
+   * Returns the cost of one more frame to this node. It includes {@link #SOCKET_WRITE_COST} only if
+   * {@code bufferedReadCount} is 0, because buffered frames share one socket write.
+   */
   public int getCost() {
     return idleCost
         + (inFlightReadCount - bufferedReadCount) * COST_PER_READ

@@ -229,17 +229,14 @@ public final class NodeLink {
 
   /** Sends a request whose reply nobody awaits, even while the client closes. */
   public void sendNotification(ClientRequest.Body body, long timeoutNanos) {
-    sendNotification(body, timeoutNanos, isDone -> {});
+    sendNotification(body, timeoutNanos, reply -> {});
   }
 
-  /** Also tells {@code callback} whether the node has accepted it. */
+  /** Also passes the reply to {@code callback}, unless the link is unusable and nothing is sent. */
   public void sendNotification(
-      ClientRequest.Body body, long timeoutNanos, Consumer<Boolean> callback) {
-    if (getHealth(context.loop.getNanoTime()) == LinkHealth.UNUSABLE) {
-      callback.accept(false);
-    } else {
-      connection.sendRequest(
-          body, timeoutNanos, reply -> callback.accept(reply instanceof ClientReply.Done));
+      ClientRequest.Body body, long timeoutNanos, Consumer<ClientReply.Body> callback) {
+    if (getHealth(context.loop.getNanoTime()) != LinkHealth.UNUSABLE) {
+      connection.sendRequest(body, timeoutNanos, callback);
     }
   }
 

@@ -176,6 +176,16 @@ public final class OverloadController {
     hedgeDelay.recordRoundTrip(roundTripNanos - rowCount * NANOS_PER_ROW, nowNanos);
   }
 
+  /** Records that a late read was sent to another reader. */
+  public void recordHedge() {
+    hedgeDelay.recordHedge();
+  }
+
+  /** Records that a call used the reply to a hedge. */
+  public void recordWonHedge() {
+    hedgeDelay.recordWonHedge();
+  }
+
   public long getHedgeDelayNanos(int rowCount) {
     return hedgeDelay.getDelayNanos() + rowCount * NANOS_PER_ROW;
   }

@@ -1,4 +1,7 @@
-/** Decides how many reads, hedges and retries a client may send; see docs/overload.md. Internal. */
+/**
+ * Decides how many reads, hedges and retries a client may send; see docs/internals/flow-control.md.
+ * Internal.
+ */
 @NullMarked
 package dev.genlock.client.overload;
 

@@ -1,6 +1,7 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -37,11 +38,12 @@ public final class ReadCompleter {
   public long staleRowCount;
   public final LongAdder failureCount = new LongAdder();
 
-  ReadCompleter(ClientContext context, Consumer<ReadCall> onFinished) {
+  ReadCompleter(
+      ClientContext context, MetadataSubscription subscription, Consumer<ReadCall> onFinished) {
     this.context = context;
     this.loop = context.loop;
     this.onFinished = onFinished;
-    reporter = new ReadReporter(context);
+    reporter = new ReadReporter(context, subscription);
     maxCallCount = context.options.maxReadsInFlight();
     overloadError =
         new GenlockException(

@@ -68,7 +68,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     this.topology = topology;
     this.routes = routes;
     timeoutNanos = context.options.readTimeout().toNanos();
-    completer = new ReadCompleter(context, this::releaseCall);
+    completer = new ReadCompleter(context, subscription, this::releaseCall);
     overload = new OverloadController(timeoutNanos, loop.getNanoTime());
     selector = new ReaderSelector(this::sendLookups, new ReaderBalancer(context));
     waiting = new WaitingReads(context, subscription, this);

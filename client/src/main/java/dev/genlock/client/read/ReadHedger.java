@@ -54,6 +54,7 @@ final class ReadHedger {
   void recordUsedReply(ReadAttempt attempt) {
     if (attempt.lateLink != null && attempt.lateLink != attempt.link) {
       lostHedges.recordLoss(attempt.lateLink);
+      overload.recordWonHedge();
     }
   }
 
@@ -123,6 +124,7 @@ final class ReadHedger {
     scheduleCheck(attempt, ageNanos < delayNanos ? delayNanos - ageNanos : ageNanos / 2, nowNanos);
     if (ageNanos >= delayNanos && tryHedge(attempt, delayNanos, nowNanos)) {
       hedgeCount++;
+      overload.recordHedge();
       batcher.flush();
     }
   }

@@ -1,21 +1,25 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.MetadataSubscription;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.KeyHash;
+import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.LoggedReadCodec;
 import dev.genlock.protocol.serving.RouteState;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +38,7 @@ final class ReadLogger {
   private static final long BATCH_BYTES = 128 << 10;
 
   private static final long BATCH_DELAY_NANOS = 100_000_000;
+  private static final long RETRY_DELAY_NANOS = 20_000_000;
   private static final long SEND_TIMEOUT_NANOS = 5_000_000_000L;
   private static final int ROW_OVERHEAD_BYTES = 32;
 
@@ -48,7 +53,12 @@ final class ReadLogger {
           new DefaultThreadFactory("genlock-log", true));
 
   private final ClientContext context;
-  private final Supplier<@Nullable NodeLink> linkFinder;
+  private final MetadataSubscription subscription;
+  private final List<Batch> unansweredBatches = new ArrayList<>();
+
+  /** The node that refuses logged reads because it stops. It may still be the metadata node. */
+  private @Nullable NodeLink stoppingLink;
+
   private Batch batch = new Batch();
   private long pendingBytes;
   private long droppedVectorCount;
@@ -56,13 +66,14 @@ final class ReadLogger {
   /** The reads of one message. */
   private static final class Batch {
     final List<FinishedRead> reads = new ArrayList<>();
+    final CompletableFuture<Void> answered = new CompletableFuture<>();
     long byteCount;
     int vectorCount;
   }
 
-  ReadLogger(ClientContext context, Supplier<@Nullable NodeLink> linkFinder) {
+  ReadLogger(ClientContext context, MetadataSubscription subscription) {
     this.context = context;
-    this.linkFinder = linkFinder;
+    this.subscription = subscription;
   }
 
   void recordSuccess(ReadCall call, RoutePlan plan, byte[] rowStatuses, long nowNanos) {
@@ -96,6 +107,7 @@ final class ReadLogger {
     }
     Batch current = batch;
     if (current.reads.isEmpty()) {
+      unansweredBatches.add(current);
       context.loop.schedule(BATCH_DELAY_NANOS, () -> encodeBatch(current));
     }
     current.reads.add(read);
@@ -118,13 +130,15 @@ final class ReadLogger {
     }
   }
 
-  /** Sends what is left, before the client closes. */
-  void flushReads() {
+  /** Sends what is left. Completes when every read so far is queued at a node, or dropped. */
+  CompletableFuture<Void> flushReads() {
     Batch finished = batch;
     batch = new Batch();
     if (!finished.reads.isEmpty()) {
       sendReads(finished, encodeReads(finished.reads));
     }
+    return CompletableFuture.allOf(
+        unansweredBatches.stream().map(sent -> sent.answered).toArray(CompletableFuture[]::new));
   }
 
   /**
@@ -160,17 +174,58 @@ final class ReadLogger {
     long encodedCount = routes.stream().mapToLong(ClientRequest.RouteLog::vectorCount).sum();
     long reportedCount = droppedVectorCount + finished.vectorCount - encodedCount;
     droppedVectorCount = 0;
-    Consumer<Boolean> finish =
+    sendMessage(
+        new ClientRequest.LogReads(routes, reportedCount),
+        context.loop.getNanoTime() + SEND_TIMEOUT_NANOS,
         isDone -> {
           pendingBytes -= finished.byteCount;
           droppedVectorCount += isDone ? 0 : encodedCount + reportedCount;
+          unansweredBatches.remove(finished);
+          finished.answered.complete(null);
+        });
+  }
+
+  /** Repeats {@code message} only if no node can have queued it, so no read is logged twice. */
+  private void sendMessage(
+      ClientRequest.LogReads message, long deadlineNanos, Consumer<Boolean> finish) {
+    Runnable retry =
+        () -> {
+          if (context.isClosed() || context.loop.getNanoTime() - deadlineNanos >= 0) {
+            finish.accept(false);
+          } else {
+            context.loop.schedule(
+                RETRY_DELAY_NANOS, () -> sendMessage(message, deadlineNanos, finish));
+          }
         };
-    NodeLink link = linkFinder.get();
-    if (link == null) {
-      finish.accept(false);
-    } else {
-      link.sendNotification(
-          new ClientRequest.LogReads(routes, reportedCount), SEND_TIMEOUT_NANOS, finish);
+    NodeLink link = selectLink();
+    if (link == null || link.getHealth(context.loop.getNanoTime()) == LinkHealth.UNUSABLE) {
+      retry.run();
+      return;
     }
+    link.sendNotification(
+        message,
+        SEND_TIMEOUT_NANOS,
+        reply -> {
+          // A timeout or a closed connection has no epoch, and its outcome is unknown.
+          if (reply instanceof ClientReply.Failure failure
+              && failure.epoch() > 0
+              && failure.code().isRetryable()) {
+            if (failure.code() == ErrorCode.UNAVAILABLE) {
+              stoppingLink = link;
+            }
+            retry.run();
+          } else {
+            finish.accept(reply instanceof ClientReply.Done);
+          }
+        });
+  }
+
+  private @Nullable NodeLink selectLink() {
+    NodeLink link = subscription.findLink();
+    if (link == null || link == stoppingLink) {
+      return subscription.findOtherLink(stoppingLink);
+    }
+    stoppingLink = null;
+    return link;
   }
 }

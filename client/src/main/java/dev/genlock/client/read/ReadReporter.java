@@ -2,6 +2,7 @@ package dev.genlock.client.read;
 
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
 import java.util.ArrayDeque;
@@ -9,7 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +31,16 @@ public final class ReadReporter {
   private final ClientContext context;
   private final ArrayDeque<Report> reports = new ArrayDeque<>();
   private final Map<RouteKey, ReadRecorder> unopenedRoutes = new HashMap<>();
-  private Supplier<@Nullable NodeLink> linkFinder = () -> null;
+  private final MetadataSubscription subscription;
   private boolean scheduled;
   final ReadLogger logger;
   final WatchReporter watches;
 
-  ReadReporter(ClientContext context) {
+  ReadReporter(ClientContext context, MetadataSubscription subscription) {
+    this.subscription = subscription;
     this.context = context;
-    logger = new ReadLogger(context, () -> linkFinder.get());
-    watches = new WatchReporter(context, () -> linkFinder.get());
-  }
-
-  public void setLinkFinder(Supplier<@Nullable NodeLink> finder) {
-    linkFinder = finder;
+    logger = new ReadLogger(context, subscription);
+    watches = new WatchReporter(context, subscription::findLink);
   }
 
   ReadRecorder getRecorder(RouteBinding binding) {
@@ -74,13 +72,13 @@ public final class ReadReporter {
     recorder.recordFailure();
   }
 
-  /** Sends what is left, before the client closes. */
-  public void flushReports() {
-    logger.flushReads();
+  /** Sends what is left. Completes when the store nodes have answered for the logged reads. */
+  public CompletableFuture<Void> flushReports() {
     watches.sendReports();
     while (!reports.isEmpty()) {
       sendMessage(reports.size());
     }
+    return logger.flushReads();
   }
 
   private void scheduleReport() {
@@ -111,7 +109,7 @@ public final class ReadReporter {
         routes.add(new ClientRequest.RouteReads(report.key(), report.recorder().toStatistics()));
       }
     }
-    NodeLink link = linkFinder.get();
+    NodeLink link = subscription.findLink();
     if (link != null && !routes.isEmpty()) {
       link.sendNotification(new ClientRequest.ReportReads(routes), INTERVAL_NANOS);
     }

@@ -27,7 +27,7 @@ final class ReaderBalancer {
   private @Nullable NodeLink preferredLink;
   private boolean hasRead;
   private long startNanos;
-  private long nextSurveyNanos;
+  private long nextProbeNanos;
   private int preferredReadCount;
 
   ReaderBalancer(ClientContext context) {
@@ -41,12 +41,12 @@ final class ReaderBalancer {
     }
     if (!hasRead) {
       hasRead = true;
-      scheduleSurvey(nowNanos - INTERVAL_NANOS / 4);
+      scheduleProbe(nowNanos - INTERVAL_NANOS / 4);
     }
     preferredReadCount += link == preferredLink ? 1 : 0;
-    if (nowNanos - nextSurveyNanos >= 0) {
-      scheduleSurvey(nowNanos);
-      surveySubset(readers, nowNanos);
+    if (nowNanos - nextProbeNanos >= 0) {
+      scheduleProbe(nowNanos);
+      probeSubset(readers, nowNanos);
     }
   }
 
@@ -55,17 +55,17 @@ final class ReaderBalancer {
     return readers.links.length > ReaderSet.MIN_SUBSET_SIZE;
   }
 
-  private void scheduleSurvey(long fromNanos) {
-    nextSurveyNanos =
+  private void scheduleProbe(long fromNanos) {
+    nextProbeNanos =
         fromNanos + INTERVAL_NANOS / 2 + context.loop.getRandom().nextLong(INTERVAL_NANOS);
   }
 
-  private void surveySubset(ReaderSet readers, long nowNanos) {
+  private void probeSubset(ReaderSet readers, long nowNanos) {
     Consumer<NodeLink> askNode =
         link ->
             link.sendRequest(new ClientRequest.Ping(), NodeLink.PING_TIMEOUT_NANOS, reply -> {});
     if (needsBalancing(readers)) {
-      askNode = new Survey(preferredReadCount * 1e9 / (nowNanos - startNanos))::askNode;
+      askNode = new LoadProbe(preferredReadCount * 1e9 / (nowNanos - startNanos))::askNode;
       startNanos = nowNanos;
       preferredReadCount = 0;
     }
@@ -86,12 +86,12 @@ final class ReaderBalancer {
     preferredReadCount = 0;
   }
 
-  private final class Survey {
+  private final class LoadProbe {
     private final double ownReadsPerSecond;
     private final Map<NodeLink, Long> readsPerSecondByLink = new LinkedHashMap<>();
     private int pendingCount;
 
-    Survey(double ownReadsPerSecond) {
+    LoadProbe(double ownReadsPerSecond) {
       this.ownReadsPerSecond = ownReadsPerSecond;
     }
 

@@ -189,7 +189,11 @@ final class RouteLayout {
     return indexes;
   }
 
-  /** A manifest's id omits its numbers, so the served one may have another than in the cluster. */
+  /**
+   * Throws unless the served generation is one that {@code selection} names. A manifest's id does
+   * not cover generation numbers, so the number in {@code binding} may differ from {@code
+   * clusterNumber}.
+   */
   private void checkNamedGeneration(
       ReadPlan.Selection selection,
       ManifestBinding binding,

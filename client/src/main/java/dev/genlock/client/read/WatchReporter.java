@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * metadata node. A report that is lost is not repeated. Loop only.
  */
 final class WatchReporter {
-  /** The counters of one reader during one watch. */
+  /** The counters of one reader during one watch, whose end may move. */
   private record Counters(
       RouteKey key,
-      RouteState.Watch watch,
+      long watchEpoch,
       MissingValueCounter storedViews,
       MissingValueCounter requestViews) {}
 
@@ -57,12 +57,12 @@ final class WatchReporter {
       return;
     }
     Counters counters = countersByPlan.get(plan);
-    if (counters == null || !counters.watch.equals(watch)) {
+    if (counters == null || counters.watchEpoch != watch.epoch()) {
       int groupCount = plan.readPlan.groups.length;
       counters =
           new Counters(
               route.key(),
-              watch,
+              watch.epoch(),
               new MissingValueCounter(plan, watch.epoch(), group -> group < groupCount),
               new MissingValueCounter(plan, watch.epoch(), group -> group >= groupCount));
       countersByPlan.put(plan, counters);

@@ -105,6 +105,15 @@ public final class MetadataSubscription {
     return connected ? link : null;
   }
 
+  /** Returns the link to a random healthy node other than {@code excludedLink}, if there is one. */
+  public @Nullable NodeLink findOtherLink(@Nullable NodeLink excludedLink) {
+    List<NodeLink> others =
+        topology.listMetadataNodeCandidates().stream()
+            .filter(other -> other != excludedLink && other.isLive() && !other.health.isSuspect())
+            .toList();
+    return others.isEmpty() ? null : others.get(context.loop.getRandom().nextInt(others.size()));
+  }
+
   public String getLastFailure() {
     return lastFailure;
   }
@@ -254,14 +263,10 @@ public final class MetadataSubscription {
    */
   public void replaceIfOutdated() {
     NodeLink metadataNode = findLink();
-    List<NodeLink> others =
-        topology.listMetadataNodeCandidates().stream()
-            .filter(other -> other != metadataNode && other.isLive() && !other.health.isSuspect())
-            .toList();
-    if (metadataNode == null || others.isEmpty()) {
+    NodeLink other = metadataNode == null ? null : findOtherLink(metadataNode);
+    if (other == null) {
       return;
     }
-    NodeLink other = others.get(context.loop.getRandom().nextInt(others.size()));
     long number = subscriptionNumber;
     other.sendRequest(
         new ClientRequest.Ping(),

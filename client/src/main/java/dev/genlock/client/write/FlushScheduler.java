@@ -64,7 +64,10 @@ final class FlushScheduler {
     long startNanos;
     long intervalNanos;
 
-    /** The round after the announced one is the last that is assumed to follow. */
+    /**
+     * Returns true if {@code intervalNanos} has passed between the announced round and {@code
+     * nowNanos}. Only one round is assumed to follow an announcement.
+     */
     boolean isOutdated(long nowNanos) {
       return nowNanos - startNanos >= intervalNanos;
     }

@@ -410,7 +410,10 @@ public final class WriteDispatcher {
     new ArrayList<>(shardQueues.values()).forEach(ShardWriteQueue::handleTopologyChange);
   }
 
-  /** The shards of a costly source share a worker, so the progress of one counts for all. */
+  /**
+   * Returns true if the queue of a bulk write has made no progress since {@code timeNanos}. The
+   * shards of a costly source share one worker, so progress on any of them counts for all.
+   */
   private boolean hasLoadStalledSince(long timeNanos) {
     Set<Integer> advancingSourceIds = new HashSet<>();
     shardQueues.forEach(

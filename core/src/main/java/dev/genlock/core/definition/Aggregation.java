@@ -47,11 +47,6 @@ public record Aggregation(
     }
   }
 
-  /** Creates an aggregation of all events, with the default step and no parameters. */
-  public static Aggregation of(AggregateFunction function, @Nullable Duration window) {
-    return new Aggregation(function, null, window, null, null, null, null, null);
-  }
-
   /** Returns the filter without comments and optional whitespace, or null. */
   public @Nullable String toCanonicalFilter() {
     return filter == null ? null : ExpressionText.normalize(filter);

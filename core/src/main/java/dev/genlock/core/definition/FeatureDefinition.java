@@ -2,6 +2,7 @@ package dev.genlock.core.definition;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param aggregation null unless the view reads an event source. {@code expression} is then the
  *     input of each event, which only a {@code count} may omit.
  */
+@Copyable
 public record FeatureDefinition(
     String name,
     ValueType type,
@@ -24,7 +26,8 @@ public record FeatureDefinition(
     @Nullable String description,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer dialect,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer length,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aggregation aggregation) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aggregation aggregation)
+    implements FeatureDefinitionBuilder.With {
   public FeatureDefinition {
     Names.checkFieldName("feature name", name);
     Objects.requireNonNull(type, "type");
@@ -51,12 +54,6 @@ public record FeatureDefinition(
       @Nullable Integer dialect,
       @Nullable Integer length) {
     this(name, type, unit, expression, description, dialect, length, null);
-  }
-
-  /** Creates an aggregate without a unit or description. */
-  public static FeatureDefinition ofAggregate(
-      String name, ValueType type, @Nullable String expression, Aggregation aggregation) {
-    return new FeatureDefinition(name, type, null, expression, null, null, null, aggregation);
   }
 
   /** Returns {@code aggregation} of an aggregate. */
@@ -91,16 +88,8 @@ public record FeatureDefinition(
   }
 
   /** Returns this feature as a generation with {@code newDialect} stores it. */
-  public FeatureDefinition withDialect(int newDialect) {
-    return new FeatureDefinition(
-        name,
-        type,
-        unit,
-        expression,
-        description,
-        newDialect == Dialects.FIRST ? null : newDialect,
-        length,
-        aggregation);
+  public FeatureDefinition withStoredDialect(int newDialect) {
+    return with().dialect(newDialect == Dialects.FIRST ? null : newDialect).build();
   }
 
   /**

@@ -60,7 +60,10 @@ public final class Names {
     return index < 0 ? name : name.substring(0, index);
   }
 
-  /** Refuses the name of one grouping, because a change concerns all those of an event source. */
+  /**
+   * Throws INVALID_ARGUMENT if {@code name} has a grouping suffix, because a change applies to all
+   * groupings of an event source.
+   */
   public static void checkWholeSource(String name) {
     String sourceName = removeGroupingSuffix(name);
     if (!sourceName.equals(name)) {

@@ -2,6 +2,7 @@ package dev.genlock.core.definition;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param tieOrder null if undeclared; see {@link #resolveTieOrder}
  * @param events null unless this is a grouping of an event source
  */
+@Copyable
 public record SourceDefinition(
     String name,
     List<EntityDefinition> entities,
@@ -39,7 +41,8 @@ public record SourceDefinition(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TieOrder tieOrder,
     @Nullable String description,
     @Nullable String owner,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventDefinition events) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventDefinition events)
+    implements SourceDefinitionBuilder.With {
   public static final int MAX_ENTITY_COUNT = 8;
   public static final int MAX_INPUT_COUNT = 4096;
 
@@ -144,21 +147,13 @@ public record SourceDefinition(
         owner);
   }
 
+  /** Also sets the retention of the grouping in {@code events}. */
+  @Override
   public SourceDefinition withRetention(@Nullable Duration newRetention) {
-    return new SourceDefinition(
-        name,
-        entities,
-        timestampField,
-        revision,
-        columns,
-        initialLoad,
-        maxLag,
-        newRetention,
-        inputs,
-        tieOrder,
-        description,
-        owner,
-        events == null ? null : events.withRetention(newRetention));
+    return with()
+        .retention(newRetention)
+        .events(events == null ? null : events.withRetention(newRetention))
+        .build();
   }
 
   public boolean isEventSource() {
@@ -191,20 +186,13 @@ public record SourceDefinition(
       return this;
     }
     EventDefinition other = requireEvents().withGroupingIndex(index);
-    return new SourceDefinition(
-        other.formatName(Names.removeGroupingSuffix(name)),
-        other.getGrouping().entities(),
-        timestampField,
-        revision,
-        other.appendKeyColumns(listDeclaredColumns()),
-        initialLoad,
-        maxLag,
-        other.getGrouping().retention(),
-        inputs,
-        tieOrder,
-        description,
-        owner,
-        other);
+    return with()
+        .name(other.formatName(Names.removeGroupingSuffix(name)))
+        .entities(other.getGrouping().entities())
+        .columns(other.appendKeyColumns(listDeclaredColumns()))
+        .retention(other.getGrouping().retention())
+        .events(other)
+        .build();
   }
 
   /** Returns the entities whose ids the rows hold: those of the key and of all other groupings. */

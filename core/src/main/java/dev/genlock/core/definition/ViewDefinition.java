@@ -1,6 +1,7 @@
 package dev.genlock.core.definition;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxStaleness the age, from event time, above which a value is stale; null for never
  */
+@Copyable
 public record ViewDefinition(
     String name,
     SourceDefinition source,
@@ -19,7 +21,7 @@ public record ViewDefinition(
     @Nullable Duration maxStaleness,
     @Nullable String description,
     @Nullable String owner)
-    implements FeatureView {
+    implements FeatureView, ViewDefinitionBuilder.With {
   public ViewDefinition {
     Names.checkName("view name", name);
     Objects.requireNonNull(source, "source");
@@ -44,9 +46,5 @@ public record ViewDefinition(
    */
   public boolean isAggregate() {
     return source.isEventSource();
-  }
-
-  public ViewDefinition withFeatures(List<FeatureDefinition> newFeatures) {
-    return new ViewDefinition(name, source, newFeatures, maxStaleness, description, owner);
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import dev.genlock.core.record.Copyable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.pcollections.TreePMap;
  * @param clusterVersion see {@link ClusterVersion}
  * @param delegateTerms by first epoch: the current term, and earlier ones whose leases may last
  */
+@Copyable
 public record ClusterImage(
     long epoch,
     int clusterVersion,
@@ -25,7 +27,8 @@ public record ClusterImage(
     PSortedMap<Integer, Roster> rosters,
     PSortedMap<Long, Erasure> erasures,
     PSortedMap<Long, DelegateTerm> delegateTerms,
-    PSortedMap<Integer, Cell> cells) {
+    PSortedMap<Integer, Cell> cells)
+    implements ClusterImageBuilder.With {
   public static final ClusterImage EMPTY = createEmpty(ClusterVersion.INITIAL);
 
   public static ClusterImage createEmpty(int clusterVersion) {

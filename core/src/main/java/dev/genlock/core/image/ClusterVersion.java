@@ -12,7 +12,7 @@ public final class ClusterVersion {
   /** Release 0.2.0. */
   public static final int INITIAL = 2;
 
-  public static final int RELEASE_0_3 = 3;
+  /** Release 0.4.0. Release 0.3.0 stored the version 3. */
   public static final int RELEASE_0_4 = 4;
 
   /** The versions at which this build can be a member of a cluster. */

@@ -1,6 +1,7 @@
 package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,7 +22,10 @@ import java.util.stream.Stream;
  *     writes that superseded them may have expired under a retention that has since been lengthened
  * @param removedVersions the versions that a rollback or a forced recovery removed, and the expired
  *     ones that were undone, which an outdated replica may still hold; not nested
+ * @param sampleSize while it is staged, how many values of each column a shard samples for the
+ *     value checks; 0 for no checks
  */
+@Copyable
 public record DataVersion(
     int number,
     int tableId,
@@ -30,7 +34,9 @@ public record DataVersion(
     long stateEpoch,
     long freshAfterMicros,
     long expiredBeforeMicros,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DataVersion> removedVersions) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DataVersion> removedVersions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sampleSize)
+    implements DataVersionBuilder.With {
 
   public DataVersion {
     removedVersions = removedVersions == null ? List.of() : List.copyOf(removedVersions);
@@ -52,7 +58,8 @@ public record DataVersion(
         stateEpoch,
         freshAfterMicros,
         expiredBeforeMicros,
-        List.of());
+        List.of(),
+        0);
   }
 
   public DataVersion(
@@ -102,27 +109,15 @@ public record DataVersion(
   }
 
   public DataVersion withState(State newState, long newStateEpoch) {
-    return new DataVersion(
-        number,
-        tableId,
-        asOfMicros,
-        newState,
-        newStateEpoch,
-        freshAfterMicros,
-        expiredBeforeMicros,
-        removedVersions);
+    return with()
+        .state(newState)
+        .stateEpoch(newStateEpoch)
+        .sampleSize(newState.isStaged() ? sampleSize : 0)
+        .build();
   }
 
   public DataVersion withRowsExpiredBefore(long floorMicros) {
-    return new DataVersion(
-        number,
-        tableId,
-        asOfMicros,
-        state,
-        stateEpoch,
-        freshAfterMicros,
-        Math.max(expiredBeforeMicros, floorMicros),
-        removedVersions);
+    return withExpiredBeforeMicros(Math.max(expiredBeforeMicros, floorMicros));
   }
 
   /**
@@ -144,17 +139,5 @@ public record DataVersion(
         removedVersions.stream()
             .map(version -> version.withRowsExpiredBefore(floorMicros))
             .toList());
-  }
-
-  public DataVersion withRemovedVersions(List<DataVersion> versions) {
-    return new DataVersion(
-        number,
-        tableId,
-        asOfMicros,
-        state,
-        stateEpoch,
-        freshAfterMicros,
-        expiredBeforeMicros,
-        versions);
   }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,31 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param watch null unless the last promotion was watched, and no caller has rolled back since
  * @param logFraction the share of its reads that clients log
  */
+@Copyable
 public record Deployment(
     String name,
     @Nullable String activeManifestId,
     List<Route> routes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PromotionWatch watch,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double logFraction) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double logFraction)
+    implements DeploymentBuilder.With {
   public Deployment(String name, @Nullable String activeManifestId, List<Route> routes) {
     this(name, activeManifestId, routes, null, null, 0);
   }
 
-  public Deployment withRoutes(List<Route> newRoutes) {
-    return new Deployment(name, activeManifestId, newRoutes, activeModel, watch, logFraction);
-  }
-
   public Deployment withActive(@Nullable String manifestId, @Nullable String model) {
-    return new Deployment(name, manifestId, routes, model, watch, logFraction);
-  }
-
-  public Deployment withWatch(@Nullable PromotionWatch newWatch) {
-    return new Deployment(name, activeManifestId, routes, activeModel, newWatch, logFraction);
-  }
-
-  public Deployment withLogFraction(double fraction) {
-    return new Deployment(name, activeManifestId, routes, activeModel, watch, fraction);
+    return with().activeManifestId(manifestId).activeModel(model).build();
   }
 
   /** Returns the watch if it may still roll the deployment back, and otherwise null. */

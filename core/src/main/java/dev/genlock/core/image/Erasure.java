@@ -2,6 +2,7 @@ package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.record.Copyable;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -17,6 +18,7 @@ import java.util.Objects;
  *     version 3, shards also remove the rows with a later date that were written before {@code
  *     epoch}.
  */
+@Copyable
 public record Erasure(
     long id,
     long epoch,
@@ -24,7 +26,8 @@ public record Erasure(
     String entityName,
     byte[] hashKey,
     byte[] digests,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean coversStoredRows) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean coversStoredRows)
+    implements ErasureBuilder.With {
   public static final int MAX_KEY_COUNT = 4096;
 
   public Erasure(
@@ -54,11 +57,7 @@ public record Erasure(
   }
 
   public Erasure withIdAndEpoch(long newId, long newEpoch) {
-    return new Erasure(newId, newEpoch, timeMicros, entityName, hashKey, digests, coversStoredRows);
-  }
-
-  public Erasure withCoversStoredRows(boolean newCoversStoredRows) {
-    return new Erasure(id, epoch, timeMicros, entityName, hashKey, digests, newCoversStoredRows);
+    return with().id(newId).epoch(newEpoch).build();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param forcedRecoveryEpoch the newest {@link Roster#forcedRecoveryEpoch} of its present and
  *     former shards
  */
+@Copyable
 public record Keyspace(
     int id,
     List<EntityDefinition> entities,
@@ -22,7 +24,8 @@ public record Keyspace(
     @Nullable Reshard reshard,
     Reshard.@Nullable Cancellation cancelledReshard,
     @Nullable Pin pin,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long forcedRecoveryEpoch) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long forcedRecoveryEpoch)
+    implements KeyspaceBuilder.With {
 
   /**
    * The parts of the layout that an operator has chosen. The registry chooses those that are null.
@@ -42,15 +45,11 @@ public record Keyspace(
   }
 
   public Keyspace withShards(List<Integer> newShardIds, @Nullable Reshard newReshard) {
-    return new Keyspace(id, entities, newShardIds, newReshard, null, pin, forcedRecoveryEpoch);
+    return with().shardIds(newShardIds).reshard(newReshard).cancelledReshard(null).build();
   }
 
-  public Keyspace withCancelledReshard(Reshard.Cancellation cancellation) {
-    return new Keyspace(id, entities, shardIds, null, cancellation, pin, forcedRecoveryEpoch);
-  }
-
-  public Keyspace withForcedRecovery(long epoch) {
-    return new Keyspace(id, entities, shardIds, reshard, cancelledReshard, pin, epoch);
+  public Keyspace withReshardCancellation(Reshard.Cancellation cancellation) {
+    return with().reshard(null).cancelledReshard(cancellation).build();
   }
 
   public Pin getPinOrNone() {

@@ -1,5 +1,7 @@
 package dev.genlock.core.image;
 
+import dev.genlock.core.record.Copyable;
+
 /**
  * A store node.
  *
@@ -7,6 +9,7 @@ package dev.genlock.core.image;
  * @param live false while the registry considers the node failed
  * @param draining true if the placement must move every replica off the node
  */
+@Copyable
 public record NodeInfo(
     String id,
     long incarnation,
@@ -16,4 +19,5 @@ public record NodeInfo(
     Address peerAddress,
     long memoryLimitBytes,
     boolean live,
-    boolean draining) {}
+    boolean draining)
+    implements NodeInfoBuilder.With {}

@@ -1,29 +1,42 @@
 package dev.genlock.core.image;
 
+import dev.genlock.core.record.Copyable;
+import dev.genlock.core.row.KeyHash;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The check of a deployment's last promotion against the values that are read after it.
  *
  * <pre>
- * WATCHING ──► PASSED or UNREAD
+ * WATCHING ──► PASSED, UNREAD or INCONCLUSIVE
  *     └──────► ROLLING_BACK ──► ROLLED_BACK or ROLLBACK_REFUSED
  * </pre>
  *
  * @param epoch that of the promotion
+ * @param endMicros {@code durationMicros} after the promotion, or after the outage that lost counts
  * @param manifestIds the manifests whose reads count
+ * @param storeDigest {@link #computeStoreDigest} at the promotion, or {@link #UNKNOWN_STORES}
  * @param finding the counts of the feature with the most missing values; null while WATCHING
  * @param refusal why the gate has refused the rollback, or null
  */
+@Copyable
 public record PromotionWatch(
     long epoch,
     long endMicros,
+    long durationMicros,
     double maxMissingFraction,
     List<String> manifestIds,
+    long storeDigest,
     State state,
     @Nullable String finding,
-    @Nullable String refusal) {
+    @Nullable String refusal)
+    implements PromotionWatchBuilder.With {
+
+  /** The {@code storeDigest} of a watch whose counts were in the memory of another cluster. */
+  public static final long UNKNOWN_STORES = 0;
 
   /** The names are part of the stored format and of the HTTP API. */
   public enum State {
@@ -33,6 +46,8 @@ public record PromotionWatch(
     PASSED,
     /** No value was reported until the end. The promotion stays. */
     UNREAD,
+    /** Counts may have been lost, and the others do not exceed the limit. The promotion stays. */
+    INCONCLUSIVE,
     /** A feature has exceeded the limit, and the rollback has not passed the gate yet. */
     ROLLING_BACK,
     /** The registry has undone the promotion. */
@@ -46,24 +61,35 @@ public record PromotionWatch(
     }
   }
 
+  /**
+   * Identifies the processes of {@code nodes}, and which of them {@code isRunning}. These hold a
+   * watch's counts in their memory.
+   */
+  public static long computeStoreDigest(Collection<NodeInfo> nodes, Predicate<NodeInfo> isRunning) {
+    return nodes.stream()
+        .mapToLong(
+            node ->
+                KeyHash.computeInt64(
+                    KeyHash.computeInt64(node.incarnation())
+                        + 2L * node.id().hashCode()
+                        + (isRunning.test(node) ? 1 : 0)))
+        .sum();
+  }
+
   /** Returns whether the values that are read under {@code manifestId} are being counted. */
   public boolean countsManifest(String manifestId) {
     return state == State.WATCHING && manifestIds.contains(manifestId);
   }
 
   public PromotionWatch withVerdict(State newState, String newFinding) {
-    return new PromotionWatch(
-        epoch, endMicros, maxMissingFraction, manifestIds, newState, newFinding, null);
+    return with().state(newState).finding(newFinding).refusal(null).build();
   }
 
   public PromotionWatch withRollbackOutcome(State newState, @Nullable String newRefusal) {
-    return new PromotionWatch(
-        epoch, endMicros, maxMissingFraction, manifestIds, newState, finding, newRefusal);
+    return with().state(newState).refusal(newRefusal).build();
   }
 
   public PromotionWatch withoutManifest(String manifestId) {
-    List<String> remainingIds = manifestIds.stream().filter(id -> !id.equals(manifestId)).toList();
-    return new PromotionWatch(
-        epoch, endMicros, maxMissingFraction, remainingIds, state, finding, refusal);
+    return withManifestIds(manifestIds.stream().filter(id -> !id.equals(manifestId)).toList());
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     is negative; a read uses a positive route id to name one view generation without a manifest.
  * @param viewIds one view generation for each view binding of the manifest, in the same order
  * @param featureMasks for each view, a hexadecimal bit set of the manifest's features, separated by
- *     commas; null below {@link ClusterVersion#RELEASE_0_3}
+ *     commas; null in a route that predates the upgrade to release 0.3.0
  * @param requestViewNumbers the generation number of each request view of the manifest
  */
 public record Route(

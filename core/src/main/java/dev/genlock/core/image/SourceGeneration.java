@@ -3,6 +3,7 @@ package dev.genlock.core.image;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTrailer;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxUntrackedTableId a data version up to this table id that has no record may have been
  *     undone; 0 if every undone version has a record
  */
+@Copyable
 public record SourceGeneration(
     int id,
     int number,
@@ -38,7 +40,8 @@ public record SourceGeneration(
     List<DataVersion> dataVersions,
     @Nullable Long expiredBeforeMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restoring,
-    int maxUntrackedTableId) {
+    int maxUntrackedTableId)
+    implements SourceGenerationBuilder.With {
 
   /** Snapshots of format version 1 have no {@code dataVersions}. */
   public SourceGeneration {
@@ -126,8 +129,9 @@ public record SourceGeneration(
   }
 
   /**
-   * Refuses a row that may not fit into one log entry with its copies, none of which is longer. A
-   * writer checks all its rows first, because a primary can refuse only its own.
+   * Throws LIMIT_EXCEEDED if {@code keyLength + rowLength} bytes, repeated for each of {@code
+   * projectionIds}, may exceed one log entry. A projection is never longer than its row. A writer
+   * checks all rows before it sends any, because each primary validates only its shard's rows.
    */
   public void checkRowSize(int keyLength, int rowLength) {
     int maxBytes =
@@ -215,82 +219,11 @@ public record SourceGeneration(
 
   /** Notes that the record of the data version {@code tableId} is dropped. */
   public SourceGeneration withUntrackedVersion(int tableId) {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        projectionIds,
-        writerTokens,
-        dataVersions,
-        expiredBeforeMicros,
-        restoring,
-        Math.max(maxUntrackedTableId, tableId));
-  }
-
-  public SourceGeneration withDefinition(SourceDefinition newDefinition) {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        newDefinition,
-        keyspaceId,
-        projectionIds,
-        writerTokens,
-        dataVersions,
-        expiredBeforeMicros,
-        restoring,
-        maxUntrackedTableId);
-  }
-
-  public SourceGeneration withProjectionIds(List<Integer> newProjectionIds) {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        newProjectionIds,
-        writerTokens,
-        dataVersions,
-        expiredBeforeMicros,
-        restoring,
-        maxUntrackedTableId);
-  }
-
-  public SourceGeneration withWriterTokens(Map<String, Long> newWriterTokens) {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        projectionIds,
-        newWriterTokens,
-        dataVersions,
-        expiredBeforeMicros,
-        restoring,
-        maxUntrackedTableId);
-  }
-
-  public SourceGeneration withDataVersions(List<DataVersion> newDataVersions) {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        projectionIds,
-        writerTokens,
-        newDataVersions,
-        expiredBeforeMicros,
-        restoring,
-        maxUntrackedTableId);
+    return withMaxUntrackedTableId(Math.max(maxUntrackedTableId, tableId));
   }
 
   /** Raises its floor, and that of each data version which a shard may have archived. */
-  public SourceGeneration withExpiredBeforeMicros(long floorMicros) {
+  public SourceGeneration withRowsExpiredBefore(long floorMicros) {
     DataVersion staged = findStagedVersion();
     boolean isSwitching = staged != null && staged.state() == DataVersion.State.SWITCHING;
     List<DataVersion> versions =
@@ -303,47 +236,14 @@ public record SourceGeneration(
                         : version)
             .map(version -> version.withRemovedRowsExpiredBefore(floorMicros))
             .toList();
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        projectionIds,
-        writerTokens,
-        versions,
-        expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros),
-        restoring,
-        maxUntrackedTableId);
+    return with()
+        .dataVersions(versions)
+        .expiredBeforeMicros(
+            expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros))
+        .build();
   }
 
   public SourceGeneration withoutExpiredBeforeMicros() {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        projectionIds,
-        writerTokens,
-        dataVersions,
-        null,
-        restoring,
-        maxUntrackedTableId);
-  }
-
-  public SourceGeneration withRestoring(boolean newRestoring) {
-    return new SourceGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        keyspaceId,
-        projectionIds,
-        writerTokens,
-        dataVersions,
-        expiredBeforeMicros,
-        newRestoring,
-        maxUntrackedTableId);
+    return withExpiredBeforeMicros(null);
   }
 }

@@ -2,6 +2,7 @@ package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.record.Copyable;
 
 /**
  * An unretired view generation. Retiring it removes it from the image.
@@ -11,6 +12,7 @@ import dev.genlock.core.definition.ViewDefinition;
  * @param hasRelease1Limits whether the cluster took it over directly from release 0.1.0, whose
  *     expressions had no step or memory limit
  */
+@Copyable
 public record ViewGeneration(
     int id,
     int number,
@@ -20,7 +22,8 @@ public record ViewGeneration(
     int keyspaceId,
     GenerationState state,
     long backfillEpoch,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasRelease1Limits) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasRelease1Limits)
+    implements ViewGenerationBuilder.With {
   /** Creates a generation with the present cost limits. */
   public ViewGeneration(
       int id,
@@ -35,15 +38,6 @@ public record ViewGeneration(
   }
 
   public ViewGeneration withState(GenerationState newState, long newBackfillEpoch) {
-    return new ViewGeneration(
-        id,
-        number,
-        fingerprint,
-        definition,
-        sourceId,
-        keyspaceId,
-        newState,
-        newBackfillEpoch,
-        hasRelease1Limits);
+    return with().state(newState).backfillEpoch(newBackfillEpoch).build();
   }
 }

@@ -93,13 +93,7 @@ final class GenerationChecksums {
     return new AcceptedGeneration(
         generation.number(),
         generation.fingerprint(),
-        new ViewDefinition(
-            view.name(),
-            view.source(),
-            view.features(),
-            view.maxStaleness(),
-            description,
-            view.owner()),
+        view.withDescription(description),
         generation.sourceNumber(),
         hasRelease1Limits);
   }

@@ -71,7 +71,10 @@ final class RequestRules {
     return index;
   }
 
-  /** A read has one value for each name, so all that share a name must agree on its meaning. */
+  /**
+   * Throws INVALID_ARGUMENT if two request views of {@code manifest} declare one field name with
+   * different types, because a read supplies one value per name.
+   */
   private static void checkRequestFields(Manifest manifest) {
     Map<String, ColumnDefinition> fieldsByName = new HashMap<>();
     for (RequestBinding binding : manifest.requestViews()) {

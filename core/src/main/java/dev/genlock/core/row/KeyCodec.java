@@ -107,7 +107,10 @@ public final class KeyCodec {
     return key;
   }
 
-  /** Checks that untrusted bytes are exactly one canonical key, or an event key of one. */
+  /**
+   * Throws unless the {@code length} untrusted bytes of {@code key} at {@code offset} are exactly
+   * one canonical entity key or event key.
+   */
   public void validate(byte[] key, int offset, int length) {
     if (!isSingleInt64() || length != Long.BYTES) {
       decode(key, offset, length);

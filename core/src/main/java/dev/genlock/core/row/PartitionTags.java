@@ -48,7 +48,7 @@ public final class PartitionTags {
   public static GenlockException createRefusal(String sourceName, String violation) {
     String declaredName = Names.removeGroupingSuffix(sourceName);
     // In a later grouping, the two records are a moved event and its retraction.
-    String movedEventRemedy =
+    String movedEventHint =
         declaredName.equals(sourceName)
             ? ""
             : " The retractions of %s then need --accept-retractions-by-timestamp, so if every record has a _created_time, add \"tie_order: created_time\" instead."
@@ -56,7 +56,7 @@ public final class PartitionTags {
     return GenlockException.invalidArgument(
         ("%s, so offsets cannot order records of equal event time. Add the line"
                 + " \"tie_order: timestamp\" to source %s and apply it.%s")
-            .formatted(violation, declaredName, movedEventRemedy));
+            .formatted(violation, declaredName, movedEventHint));
   }
 
   private static String describeTag(int tag) {

@@ -21,7 +21,6 @@ import java.util.Objects;
  */
 public final class StreamOrigin {
   public static final long MAX_OFFSET = Long.MAX_VALUE >> 19;
-  public static final int MAX_FIELD_SIZE = 2 * Long.BYTES;
 
   private static final int WIDTH_SHIFT = 2;
   private static final int WIDTH_MASK = 15;

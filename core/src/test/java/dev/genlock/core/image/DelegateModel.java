@@ -142,7 +142,7 @@ final class DelegateModel {
   }
 
   private void injectFault() {
-    Store victim = newestProcesses.get(random.nextInt(newestProcesses.size()));
+    Store targetNode = newestProcesses.get(random.nextInt(newestProcesses.size()));
     switch (random.nextInt(40)) {
       case 0 -> {
         cutLinks.clear();
@@ -150,18 +150,18 @@ final class DelegateModel {
       }
       case 1 -> processes.forEach(process -> process.side = 1);
       case 2 -> processes.forEach(process -> process.side = random.nextInt(2));
-      case 3, 4, 5 -> victim.side = 1 - victim.side;
-      case 6, 7 -> cutLinks.add(getLink(victim.id, random.nextInt(REGISTRY, processes.size())));
+      case 3, 4, 5 -> targetNode.side = 1 - targetNode.side;
+      case 6, 7 -> cutLinks.add(getLink(targetNode.id, random.nextInt(REGISTRY, processes.size())));
       case 8 -> {
         // With another disk, the successor may run beside its predecessor.
         boolean hasSameDisk = random.nextBoolean();
-        victim.isRunning &= !hasSameDisk && random.nextBoolean();
+        targetNode.isRunning &= !hasSameDisk && random.nextBoolean();
         if (hasSameDisk || mutation == Mutation.EVERY_SUCCESSOR_PROVES_STOP) {
-          stopSteps.put(victim.id, step);
+          stopSteps.put(targetNode.id, step);
         }
-        Store successor = startProcess(victim.node);
+        Store successor = startProcess(targetNode.node);
         successor.side = random.nextInt(2);
-        newestProcesses.set(victim.node, successor);
+        newestProcesses.set(targetNode.node, successor);
       }
       case 9 -> reports.clear();
       default -> {}

@@ -191,13 +191,7 @@ class ManifestTest {
         new AcceptedGeneration(
             1,
             trained.fingerprint(),
-            new ViewDefinition(
-                view.name(),
-                view.source(),
-                view.features(),
-                view.maxStaleness(),
-                description,
-                null),
+            view.with().description(description).owner(null).build(),
             1,
             false);
     return new Manifest(

@@ -26,6 +26,7 @@ public final class DataVersionRoutes {
       Long rowCount,
       long byteCount,
       @Nullable Double maxDeleteFraction,
+      @Nullable Double maxNullFraction,
       @Nullable List<String> files,
       @Nullable String completeSince) {}
 
@@ -81,6 +82,7 @@ public final class DataVersionRoutes {
                 body.maxDeleteFraction(),
                 ApiRequest.requireField(
                     "files", Objects.requireNonNullElse(body.files(), List.of())))
+            .withMaxNullFraction(body.maxNullFraction())
             .withCompleteSince(
                 SourceRoutes.parseCompleteSince("complete_since", body.completeSince())),
         request.getAdminOptions());

@@ -39,6 +39,7 @@ final class VectorJson {
   /** For each reader's list of features, the description of each up to its generation number. */
   private final LoadingCache<List<FeatureInfo>, byte[][]> descriptions =
       Caffeine.newBuilder()
+          .executor(Runnable::run)
           .weakKeys()
           .build(list -> list.stream().map(VectorJson::describeFeature).toArray(byte[][]::new));
 

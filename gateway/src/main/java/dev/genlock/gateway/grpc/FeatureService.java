@@ -77,7 +77,10 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   private final ReaderCache readers;
   private final GrpcCalls calls;
   private final LoadingCache<FeatureReader, VectorPacker> packers =
-      Caffeine.newBuilder().weakKeys().build(reader -> new VectorPacker(reader.getFeatures()));
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .build(reader -> new VectorPacker(reader.getFeatures()));
 
   public FeatureService(
       GenlockClient client, ReaderCache readers, WriterCache writers, GrpcCalls calls) {

@@ -4,7 +4,6 @@ import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.gateway.read.PreparedRead;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
@@ -39,13 +38,18 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a small HTTP/1.1 read without Armeria, which costs more than the read, if Armeria has
+ * Answers an HTTP/1.1 read without Armeria, which costs more than a small read, if Armeria has
  * routed and accepted the same URL and headers on this connection. Every other request passes on.
  * See journal/gateway-reads.md.
  */
 public final class RepeatedReadHandler extends ChannelDuplexHandler {
   /** Armeria closes a connection on which it sees no request, so it gets one at this interval. */
   private static final long MAX_TEMPLATE_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The array for a body is allocated before its bytes arrive. */
+  private static final int MAX_BODY_SIZE = 1 << 20;
+
+  private static final byte[] NO_BODY = {};
 
   /** The headers besides Host on which the checks and the reply of a read depend. */
   private static final List<AsciiString> COMPARED_HEADERS =
@@ -69,8 +73,10 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
   private record Template(ServiceRequestContext context, Route route, long arrivalNanos) {}
 
   private final Authentication authentication;
-  private final TransferLimit transferLimit;
   private final Draining draining;
+
+  /** Covers the body, and then the reply, of the repeated read in progress. */
+  private final MemoryBudget.Reservation transfer;
 
   /** The messages that arrived during a read, because the caller pipelines its requests. */
   private final ArrayDeque<Object> queuedMessages = new ArrayDeque<>();
@@ -81,7 +87,10 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
   /** Not null while the body of a repeated read arrives. */
   private @Nullable Template template;
 
-  private byte[] body = new byte[0];
+  /** Not null while a body, or a reply, waits for the network. */
+  private @Nullable Future<?> timeout;
+
+  private byte[] body = NO_BODY;
   private int bodyLength;
   private boolean isReading;
   private long dateSeconds;
@@ -90,7 +99,7 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
   public RepeatedReadHandler(
       Authentication authentication, TransferLimit transferLimit, Draining draining) {
     this.authentication = authentication;
-    this.transferLimit = transferLimit;
+    transfer = transferLimit.createReservation();
     this.draining = draining;
   }
 
@@ -128,15 +137,43 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
       return false;
     }
     long contentLength = HttpUtil.getContentLength(request, -1L);
-    if (contentLength < 0
-        || contentLength > PreparedRead.MAX_EVENT_LOOP_REQUEST_SIZE
-        || !draining.tryBeginRequest()) {
+    if (contentLength < 0 || contentLength > MAX_BODY_SIZE || !draining.tryBeginRequest()) {
+      return false;
+    }
+    try {
+      transfer.growTo(contentLength);
+    } catch (GenlockException e) {
+      // Armeria sends the refusal, and discards the body.
+      draining.finishRequest();
       return false;
     }
     template = candidate;
     body = new byte[(int) contentLength];
     bodyLength = 0;
     return true;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (template != null && timeout == null) {
+      startTimeout(context);
+    }
+    context.fireChannelReadComplete();
+  }
+
+  private void startTimeout(ChannelHandlerContext context) {
+    timeout =
+        context
+            .executor()
+            .schedule(
+                () -> context.close(), Router.REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelTimeout() {
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
   }
 
   private static boolean isRepetition(HttpRequest request, RequestHeaders previous) {
@@ -166,17 +203,16 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
     if (content instanceof LastHttpContent) {
       template = null;
       isReading = true;
-      MemoryBudget.Reservation transfer = transferLimit.createReservation();
+      cancelTimeout();
       var _ =
-          startRead(repeated, transfer)
+          startRead(repeated)
               .thenAcceptAsync(
-                  reply -> sendReply(context, reply, transfer),
+                  reply -> sendReply(context, reply),
                   Router.createInlineExecutor(context.channel().eventLoop()));
     }
   }
 
-  private CompletableFuture<AggregatedHttpResponse> startRead(
-      Template repeated, MemoryBudget.Reservation transfer) {
+  private CompletableFuture<AggregatedHttpResponse> startRead(Template repeated) {
     try {
       // The token may have expired, or been revoked.
       authentication.authenticateRequest(repeated.context());
@@ -186,26 +222,14 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
     return repeated.route().repeatRead(repeated.context(), body, transfer);
   }
 
-  private void sendReply(
-      ChannelHandlerContext context,
-      AggregatedHttpResponse reply,
-      MemoryBudget.Reservation transfer) {
+  private void sendReply(ChannelHandlerContext context, AggregatedHttpResponse reply) {
     ChannelFuture write = context.writeAndFlush(convertReply(reply));
     if (write.isDone()) {
-      finishRead(context, transfer);
-      return;
+      finishRead(context);
+    } else {
+      startTimeout(context);
+      var _ = write.addListener(_ -> finishRead(context));
     }
-    Future<?> timeout =
-        context
-            .executor()
-            .schedule(
-                () -> context.close(), Router.REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    var _ =
-        write.addListener(
-            _ -> {
-              timeout.cancel(false);
-              finishRead(context, transfer);
-            });
   }
 
   private FullHttpResponse convertReply(AggregatedHttpResponse reply) {
@@ -227,9 +251,15 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
     return response;
   }
 
-  private void finishRead(ChannelHandlerContext context, MemoryBudget.Reservation transfer) {
+  private void releaseRead() {
+    cancelTimeout();
+    body = NO_BODY;
     transfer.release();
     draining.finishRequest();
+  }
+
+  private void finishRead(ChannelHandlerContext context) {
+    releaseRead();
     if (queuedMessages.isEmpty()) {
       isReading = false;
     } else {
@@ -247,7 +277,7 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
     if (isReading) {
       context.channel().config().setAutoRead(queuedMessages.isEmpty());
     }
-    context.fireChannelReadComplete();
+    channelReadComplete(context);
   }
 
   @Override
@@ -264,7 +294,7 @@ public final class RepeatedReadHandler extends ChannelDuplexHandler {
   public void channelInactive(ChannelHandlerContext context) {
     if (template != null) {
       template = null;
-      draining.finishRequest();
+      releaseRead();
     }
     queuedMessages.forEach(ReferenceCountUtil::release);
     queuedMessages.clear();

@@ -6,6 +6,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The event loops that serve a gateway's connections. Each has a client of its own, so that a read
@@ -55,9 +56,12 @@ public final class ReadLoops implements AutoCloseable {
     return clients.stream().allMatch(GenlockClient::isConnected);
   }
 
-  /** Closes all clients, the main one included. */
+  /** Closes all clients, the main one included, once they have sent their feature logs. */
   @Override
   public void close() {
+    CompletableFuture.allOf(
+            clients.stream().map(GenlockClient::flushFeatureLogs).toArray(CompletableFuture[]::new))
+        .join();
     clients.forEach(GenlockClient::close);
   }
 }

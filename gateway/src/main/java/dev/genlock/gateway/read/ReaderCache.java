@@ -73,6 +73,8 @@ public final class ReaderCache {
           .maximumWeight(MAX_READER_BYTES)
           .<Key, Entry>weigher((key, entry) -> estimateEntryBytes(entry))
           .expireAfterAccess(IDLE_TIMEOUT)
+          // Waking a pool thread for the maintenance costs a read more than running it.
+          .executor(Runnable::run)
           .scheduler(Scheduler.systemScheduler())
           .evictionListener((key, entry, cause) -> scheduleClose(entry))
           .build();

@@ -27,8 +27,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class Http1HandlerInstallerTest {
   private static final String REQUESTS =
-      "GET /first HTTP/1.1\r\nHost: localhost\r\n\r\n"
-          + "GET /second HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+      """
+      GET /first HTTP/1.1\r
+      Host: localhost\r
+      \r
+      GET /second HTTP/1.1\r
+      Host: localhost\r
+      Connection: close\r
+      \r
+      """;
 
   private final List<String> seenPaths = new CopyOnWriteArrayList<>();
 

@@ -107,8 +107,8 @@ public final class Benchmark {
         if (cluster == null || options.faults().isEmpty()) {
           series = measure(runner, rollouts);
         } else {
-          try (FaultInjector injector =
-              new FaultInjector(cluster, namespaces, target, serverCpu, events)) {
+          try (BenchmarkFaultInjector injector =
+              new BenchmarkFaultInjector(cluster, namespaces, target, serverCpu, events)) {
             series =
                 new RunSeries(workload.getSpec(), runner, rollouts, progress)
                     .measureFaults(
@@ -191,7 +191,7 @@ public final class Benchmark {
               new CpuMeter(target::getProcesses),
               () -> listPeerMachines(target),
               new EventLog(progress));
-      return measure(runner, Disturbances.NONE)
+      return measure(runner, BackgroundOperations.NONE)
           .withMemory(
               new MemoryUsage(
                   target.getTableBytes(), MemoryUsage.sumResidentBytes(target.getProcesses())));
@@ -216,8 +216,8 @@ public final class Benchmark {
         progress);
   }
 
-  private BenchReport.Series measure(LoadRunner runner, Disturbances disturbances) {
-    return new RunSeries(workload.getSpec(), runner, disturbances, progress)
+  private BenchReport.Series measure(LoadRunner runner, BackgroundOperations backgroundOperations) {
+    return new RunSeries(workload.getSpec(), runner, backgroundOperations, progress)
         .measure(options.rates(), options.findCapacity());
   }
 }

@@ -98,9 +98,9 @@ final class LoadRunner {
       double vectorsPerSecond,
       RunSchedule plannedSchedule,
       boolean endsAtFailedWindow,
-      Disturbances disturbances) {
-    disturbances.schedule(plannedSchedule);
-    RunSchedule schedule = plannedSchedule.extendBy(disturbances.getMaxExtension());
+      BackgroundOperations backgroundOperations) {
+    backgroundOperations.schedule(plannedSchedule);
+    RunSchedule schedule = plannedSchedule.extendBy(backgroundOperations.getMaxExtension());
     List<PoissonDriver> readers = startReads(schedule, vectorsPerSecond);
     List<PoissonDriver> writers = startWrites(schedule);
     List<CompletableFuture<RunRecord.Counters>> samples = new ArrayList<>();
@@ -134,7 +134,7 @@ final class LoadRunner {
             "  window " + index + ": " + window.format() + ", " + rowCount + " rows written");
       }
       if ((index > 0 && endsAtFailedWindow && !window.passed())
-          || (index >= plannedSchedule.getWindowCount() && !disturbances.isInProgress())) {
+          || (index >= plannedSchedule.getWindowCount() && !backgroundOperations.isInProgress())) {
         break;
       }
     }
@@ -150,7 +150,7 @@ final class LoadRunner {
       // The unfinished window is not reported, but its wrong answers count.
       readWindows.getFirst().add(PoissonDriver.collectWindow(readers, lastIndex + 1));
     }
-    disturbances.finish();
+    backgroundOperations.finish();
     long originNanos = schedule.getWindowEndNanos(0);
     return new RunRecord(
         vectorsPerSecond,

@@ -42,7 +42,7 @@ import java.util.stream.Collectors;
  * the smallest entity and all deployments, in one epoch, and then rolls that epoch back and revokes
  * its manifests.
  */
-final class RolloutDriver implements Disturbances, AutoCloseable {
+final class RolloutDriver implements BackgroundOperations, AutoCloseable {
   private static final String MASS_CHANGE_PREFIX = "all ";
   private static final long EARLY_PROMOTION_INTERVAL_NANOS = 3_000_000_000L;
 

@@ -20,16 +20,19 @@ final class RunSeries {
 
   private final WorkloadSpec spec;
   private final LoadRunner runner;
-  private final Disturbances disturbances;
+  private final BackgroundOperations backgroundOperations;
   private final Consumer<String> progress;
   private final List<RunSummary> runs = new ArrayList<>();
   private final List<RunSummary> probes = new ArrayList<>();
 
   RunSeries(
-      WorkloadSpec spec, LoadRunner runner, Disturbances disturbances, Consumer<String> progress) {
+      WorkloadSpec spec,
+      LoadRunner runner,
+      BackgroundOperations backgroundOperations,
+      Consumer<String> progress) {
     this.spec = spec;
     this.runner = runner;
-    this.disturbances = disturbances;
+    this.backgroundOperations = backgroundOperations;
     this.progress = progress;
   }
 
@@ -44,7 +47,10 @@ final class RunSeries {
 
   /** Adds a run for each fault at each rate, or at 60% of the capacity that it searches first. */
   BenchReport.Series measureFaults(
-      List<Double> rates, boolean findCapacity, List<BenchFault> faults, FaultInjector injector) {
+      List<Double> rates,
+      boolean findCapacity,
+      List<BenchFault> faults,
+      BenchmarkFaultInjector injector) {
     List<Double> faultRates = rates;
     if (findCapacity) {
       faultRates =
@@ -68,7 +74,8 @@ final class RunSeries {
         } else {
           RunSchedule schedule = createSchedule(spec.measurement().durationSeconds());
           RunRecord run =
-              runner.run(rate, schedule, false, injector.addFault(fault, rate, disturbances));
+              runner.run(
+                  rate, schedule, false, injector.addFault(fault, rate, backgroundOperations));
           report("", RunSummary.of(spec, run, fault), runs);
         }
       }
@@ -78,7 +85,7 @@ final class RunSeries {
 
   private boolean runProbe(double rate) {
     int seconds = Math.min(PROBE_SECONDS, spec.measurement().durationSeconds());
-    RunRecord run = runner.run(rate, createSchedule(seconds), false, Disturbances.NONE);
+    RunRecord run = runner.run(rate, createSchedule(seconds), false, BackgroundOperations.NONE);
     return report("probe: ", run, probes);
   }
 
@@ -91,7 +98,7 @@ final class RunSeries {
             rate,
             spec.measurement().durationSeconds(),
             TimeUnit.NANOSECONDS.toSeconds(schedule.warmupNanos())));
-    return report("", runner.run(rate, schedule, endsAtFailedWindow, disturbances), runs);
+    return report("", runner.run(rate, schedule, endsAtFailedWindow, backgroundOperations), runs);
   }
 
   private boolean report(String prefix, RunRecord run, List<RunSummary> summaries) {

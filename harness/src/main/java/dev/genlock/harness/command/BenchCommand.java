@@ -58,6 +58,7 @@ import picocli.CommandLine.Spec;
       BenchCommand.Setup.class,
       BenchCommand.Worker.class,
       BenchCommand.Merge.class,
+      ReplaceCommand.class,
       EchoCommand.class,
       MonitorCommand.class
     })
@@ -131,10 +132,11 @@ public final class BenchCommand implements ToolCommand {
   }
 
   private int runInNamespaces() throws IOException {
-    Optional<String> obstacle = Namespaces.findObstacle();
-    if (obstacle.isPresent()) {
+    Optional<String> unsupportedReason = Namespaces.findUnsupportedReason();
+    if (unsupportedReason.isPresent()) {
       throw new GenlockException(
-          ErrorCode.UNAVAILABLE, "cannot cut off a node or cap its link: " + obstacle.get());
+          ErrorCode.UNAVAILABLE,
+          "cannot cut off a node or cap its link: " + unsupportedReason.get());
     }
     // An interrupted child is killed, and cannot delete its cluster.
     Path directory = Files.createTempDirectory("genlock-bench-");

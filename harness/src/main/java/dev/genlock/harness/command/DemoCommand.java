@@ -21,9 +21,9 @@ public final class DemoCommand implements ToolCommand {
 
   @Override
   public Integer call() {
-    Consumer<String> narration =
+    Consumer<String> progressOutput =
         output.isJson() ? output::printMessage : command.commandLine().getOut()::println;
-    Demo.Result result = Demo.run(ClusterOptions.DEFAULT.withFreeBasePort(), narration);
+    Demo.Result result = Demo.run(ClusterOptions.DEFAULT.withFreeBasePort(), progressOutput);
     output.printResult(result, result::format);
     return result.wrongAnswerCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
   }

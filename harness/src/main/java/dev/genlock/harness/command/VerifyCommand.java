@@ -100,10 +100,10 @@ public final class VerifyCommand implements ToolCommand {
       return runVerification(spec, Objects.requireNonNull(outputDirectory), null);
     }
     Path directory = createDirectory();
-    Optional<String> obstacle = Namespaces.findObstacle();
+    Optional<String> unsupportedReason = Namespaces.findUnsupportedReason();
     int exitCode =
-        obstacle.isPresent()
-            ? runVerification(spec, directory, obstacle.get())
+        unsupportedReason.isPresent()
+            ? runVerification(spec, directory, unsupportedReason.get())
             : runInNamespaces(directory);
     if (outputDirectory == null && exitCode == ExitCodes.SUCCESS) {
       Directories.deleteTree(directory);
@@ -132,7 +132,7 @@ public final class VerifyCommand implements ToolCommand {
     return NamespaceLauncher.repeatCommand(specification, jvmOptions, arguments, output, () -> {});
   }
 
-  private int runVerification(WorkloadSpec spec, Path directory, @Nullable String obstacle)
+  private int runVerification(WorkloadSpec spec, Path directory, @Nullable String unsupportedReason)
       throws IOException {
     List<ClusterChange> defaultChanges =
         faults == null ? List.of(ClusterChange.values()) : List.of();
@@ -146,7 +146,7 @@ public final class VerifyCommand implements ToolCommand {
                 secure,
                 hasDelayedReplicas,
                 directory,
-                obstacle),
+                unsupportedReason),
             output::printMessage);
     output.printResult(report, () -> formatReport(report));
     return report.failures().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.REFUSED;

@@ -69,7 +69,7 @@ public final class Namespaces implements NodeHosts {
   private int nextRulePriority = 1;
 
   /** Returns why this machine cannot run a process under {@link #UNSHARE_COMMAND}, if it cannot. */
-  public static Optional<String> findObstacle() {
+  public static Optional<String> findUnsupportedReason() {
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
     String script = SET_UP_ROUTER + "\nadd_host() {\n" + ADD_HOST + "}\n" + PROBE;
     command.addAll(createShellCommand(script, ROUTER_HOST));

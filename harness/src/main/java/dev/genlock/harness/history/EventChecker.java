@@ -298,7 +298,10 @@ final class EventChecker {
     return null;
   }
 
-  /** Returns the tags that a read may show for one pushed event. An absent one has the tag 0. */
+  /**
+   * Returns the tags that {@code read} may return for the event whose pushes are {@code versions}.
+   * The tag 0 stands for an absent event.
+   */
   private Set<Long> listAllowedTags(Operation read, Grouping grouping, List<Write> versions) {
     long knownMicros =
         versions.stream()

@@ -85,7 +85,7 @@ final class KeyModel {
             return List.of(state);
           }
           onServedRow.accept(served);
-          return corrected.outranks(served) ? List.of(state) : List.of();
+          return corrected.isOrderedAfter(served) ? List.of(state) : List.of();
         });
   }
 

@@ -67,7 +67,7 @@ record KeyState(
       return row.eventTimeMicros() == Long.MIN_VALUE;
     }
 
-    boolean outranks(StoredRow other) {
+    boolean isOrderedAfter(StoredRow other) {
       return ORDER.compare(this, other) > 0;
     }
 
@@ -187,6 +187,6 @@ record KeyState(
   }
 
   private static StoredRow selectNewer(@Nullable StoredRow stored, StoredRow row) {
-    return stored == null || row.outranks(stored) ? row : stored;
+    return stored == null || row.isOrderedAfter(stored) ? row : stored;
   }
 }

@@ -72,8 +72,9 @@ final class LivenessChecker {
   }
 
   /**
-   * Each process has a period of its own. Some calls are refused by design, so a refusal counts
-   * only in the period that ends last of those that contain it. Reads and writes count in all.
+   * Returns true if the result of {@code operation} counts in {@code period}. Reads and writes
+   * count in every period. Other calls may be refused by design, so they count only in the
+   * last-ending element of {@code periods} that contains them. Each process has one period.
    */
   private static boolean isOwnCall(Operation operation, Operation period, List<Operation> periods) {
     return operation.call() instanceof Read

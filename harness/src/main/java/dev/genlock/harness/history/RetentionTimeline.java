@@ -27,8 +27,8 @@ final class RetentionTimeline {
   }
 
   /**
-   * Adds a load that began before the source had a write. If it may precede a floor that a longer
-   * retention has kept, it removes all such floors.
+   * Adds {@code load}, which began before the source's first write. If its as-of time may precede a
+   * floor that was kept when the retention was lengthened, the kept floors no longer apply.
    */
   void addFirstLoad(DataCall.Replace load) {
     boolean mayPrecedeFloor = false;

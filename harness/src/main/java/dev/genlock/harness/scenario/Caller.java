@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param name unique among all callers of a history
  * @param clock the history's time in nanoseconds since the Unix epoch, which also dates rows
  * @param recorder receives each completed operation, on the loop
- * @param hasLackedMemorySince whether a fault has filled a store node at any time since the given
+ * @param wasOutOfMemorySince whether a fault has filled a store node at any time since the given
  *     one
  */
 public record Caller(
@@ -50,7 +50,7 @@ public record Caller(
     EventLoop loop,
     LongSupplier clock,
     Consumer<Operation> recorder,
-    LongPredicate hasLackedMemorySince) {
+    LongPredicate wasOutOfMemorySince) {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -207,7 +207,7 @@ public record Caller(
             failure ->
                 CompletableFuture.failedFuture(
                     getCode(failure) == ErrorCode.INSUFFICIENT_MEMORY
-                            && !hasLackedMemorySince.test(invokeNanos)
+                            && !wasOutOfMemorySince.test(invokeNanos)
                         ? new IllegalStateException(
                             "MEMORY: refused without a memory fault: " + request, failure)
                         : failure));

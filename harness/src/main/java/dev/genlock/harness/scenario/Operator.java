@@ -196,13 +196,13 @@ final class Operator implements Actor {
         yield writer
             .advanceSource(revised, pickGeneration(revised))
             .thenCompose(_ -> writer.deleteUnusedKey(revised, pickGeneration(revised)))
-            .thenCompose(_ -> declareCompleteSometimes(revised));
+            .thenCompose(_ -> maybeDeclareComplete(revised));
       }
     };
   }
 
   /** The declared time is in the past, so that the gate must still find the later missed rows. */
-  private CompletableFuture<?> declareCompleteSometimes(View view) {
+  private CompletableFuture<?> maybeDeclareComplete(View view) {
     RandomGenerator random = caller.getRandom();
     if (random.nextInt(3) > 0) {
       return CompletableFuture.completedFuture(null);

@@ -76,8 +76,9 @@ final class ReplaceLoader {
   }
 
   /**
-   * Loads a snapshot that is older than every written row, so that all of those are served. If an
-   * earlier retention has removed some, it loads one as of the time that the refusal names.
+   * Loads a snapshot of {@code view} that is older than every written row, so that all written rows
+   * are served. If an earlier retention has removed rows, the load is refused, and is repeated with
+   * the as-of time that the refusal names.
    */
   CompletableFuture<Void> loadOldSnapshot(DataView view) {
     GenerationName source = view.getNewestSource();

@@ -106,8 +106,9 @@ public final class ScenarioSchema implements ValueOracle {
     }
 
     /**
-     * Returns whether the generation's expressions read a string, which makes them derived columns.
-     * Two such generations in a row share one of their three columns; the next is computed on read.
+     * Returns true if the expressions of {@code generation} read a string, which makes them derived
+     * columns. Two consecutive generations do so and share one of their three columns; the third is
+     * computed on read.
      */
     boolean storesFeatures(int generation) {
       int offset = maxStalenessSeconds > 0 || kind == SourceKind.LOADED ? 1 : 0;

@@ -228,13 +228,14 @@ final class ValkeyCluster implements AutoCloseable {
     }
   }
 
-  private void waitUntil(int port, String goal, BooleanSupplier condition) {
+  private void waitUntil(int port, String expectedState, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0 || !processes.get(port - basePort).isAlive()) {
         throw new GenlockException(
             ErrorCode.UNAVAILABLE,
-            "%s on port %d did not %s. Its log:\n%s".formatted(server, port, goal, readLog(port)));
+            "%s on port %d did not %s. Its log:\n%s"
+                .formatted(server, port, expectedState, readLog(port)));
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
 
 /** Tears a write or fails a sync inside a process, through the preloaded {@code disk-faults.c}. */
 final class DiskFaults {
-  static final String OBSTACLE = "it needs Linux and the C compiler cc";
+  static final String UNSUPPORTED_REASON = "it needs Linux and the C compiler cc";
 
   private static final String SOURCE_FILE = "disk-faults.c";
   private static final VarHandle STATE = ValueLayout.JAVA_INT.varHandle();

@@ -216,13 +216,14 @@ final class FaultInjector {
   }
 
   private Injection partition(List<String> senders, List<String> receivers, boolean twoWay) {
-    List<Runnable> heals =
+    List<Runnable> repairActions =
         new ArrayList<>(List.of(testBed.getNamespaces().dropPackets(senders, receivers)));
     if (twoWay) {
-      heals.add(testBed.getNamespaces().dropPackets(receivers, senders));
+      repairActions.add(testBed.getNamespaces().dropPackets(receivers, senders));
     }
     return new Injection(
-        senders + (twoWay ? " and " : " to ") + receivers, () -> heals.forEach(Runnable::run));
+        senders + (twoWay ? " and " : " to ") + receivers,
+        () -> repairActions.forEach(Runnable::run));
   }
 
   /** Copies a node's disk at one instant. The result puts the copy back once the node is dead. */

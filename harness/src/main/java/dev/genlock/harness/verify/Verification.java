@@ -36,8 +36,8 @@ public final class Verification {
    * The parameters of a run.
    *
    * @param directory receives the logs and histories; must be empty
-   * @param namespaceObstacle null if this process runs under {@link Namespaces#UNSHARE_COMMAND},
-   *     and otherwise why not
+   * @param namespaceUnsupportedReason null if this process runs under {@link
+   *     Namespaces#UNSHARE_COMMAND}, and otherwise why not
    */
   public record Settings(
       WorkloadSpec workload,
@@ -47,7 +47,7 @@ public final class Verification {
       boolean secure,
       boolean hasDelayedReplicas,
       Path directory,
-      @Nullable String namespaceObstacle) {}
+      @Nullable String namespaceUnsupportedReason) {}
 
   /**
    * A round of faults, and what the Java clients that no fault applies to saw of it.
@@ -100,12 +100,12 @@ public final class Verification {
             : Optional.empty();
     Map<String, String> skippedFaults = new TreeMap<>();
     for (Fault fault : settings.faults()) {
-      if (fault.needsNamespaces() && settings.namespaceObstacle() != null) {
-        skippedFaults.put(fault.toString(), settings.namespaceObstacle());
+      if (fault.needsNamespaces() && settings.namespaceUnsupportedReason() != null) {
+        skippedFaults.put(fault.toString(), settings.namespaceUnsupportedReason());
       } else if (fault == Fault.CLOCK_STEP && clocks.isEmpty()) {
-        skippedFaults.put(fault.toString(), WallClocks.OBSTACLE);
+        skippedFaults.put(fault.toString(), WallClocks.UNSUPPORTED_REASON);
       } else if (fault.needsCompiler() && diskFaults.isEmpty()) {
-        skippedFaults.put(fault.toString(), DiskFaults.OBSTACLE);
+        skippedFaults.put(fault.toString(), DiskFaults.UNSUPPORTED_REASON);
       }
     }
     List<Fault> faults =
@@ -113,7 +113,9 @@ public final class Verification {
             .filter(fault -> !skippedFaults.containsKey(fault.toString()))
             .toList();
     Optional<Namespaces> namespaces =
-        settings.namespaceObstacle() == null ? Optional.of(new Namespaces()) : Optional.empty();
+        settings.namespaceUnsupportedReason() == null
+            ? Optional.of(new Namespaces())
+            : Optional.empty();
     CallerLoad load = CallerLoad.fromWorkload(workload);
     List<Path> historyFiles =
         List.of(

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /** Gives each process a wall clock of its own with libfaketime. Monotonic clocks stay real. */
 final class WallClocks {
-  static final String OBSTACLE = "it needs libfaketimeMT.so.1, from the package libfaketime";
+  static final String UNSUPPORTED_REASON =
+      "it needs libfaketimeMT.so.1, from the package libfaketime";
 
   private final Path library;
   private final Path directory;

@@ -16,11 +16,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DefinitionText {
   private DefinitionText() {}
 
-  /** Returns a file with one generation of each view, and their sources and entities. */
-  public static String format(List<WorkloadView> views, int generation) {
-    return format(views.stream().map(view -> view.createViewDefinition(generation)).toList());
-  }
-
   /** Returns a file with results of {@link WorkloadView#createViewDefinition}. */
   public static String format(List<ViewDefinition> views) {
     ObjectNode file = JsonMapper.shared().createObjectNode();

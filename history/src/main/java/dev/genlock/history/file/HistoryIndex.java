@@ -3,6 +3,7 @@ package dev.genlock.history.file;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param logPositions by store node, the position up to which its logged reads are saved
  * @param logMicros the lowest of those positions among the live nodes
  */
+@Copyable
 public record HistoryIndex(
     String clusterId,
     String writerId,
@@ -30,7 +32,8 @@ public record HistoryIndex(
     List<ShardStream> streams,
     Map<String, Long> logPositions,
     long logMicros,
-    Map<String, List<TableFile>> tables) {
+    Map<String, List<TableFile>> tables)
+    implements HistoryIndexBuilder.With {
   /**
    * A source generation, or one grouping of an event source.
    *
@@ -39,6 +42,7 @@ public record HistoryIndex(
    * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention;
    *     null if the retention was never lengthened
    */
+  @Copyable
   public record Source(
       int id,
       int number,
@@ -46,7 +50,8 @@ public record HistoryIndex(
       SourceDefinition definition,
       long startMicros,
       long endMicros,
-      @Nullable Long expiredBeforeMicros) {
+      @Nullable Long expiredBeforeMicros)
+      implements HistoryIndexSourceBuilder.With {
     /** Returns the event time before which rows may have expired, or {@code Long.MIN_VALUE}. */
     public long computeExpiredBeforeMicros(long timeMicros) {
       long floorMicros = definition.computeRetentionFloorMicros(timeMicros);
@@ -68,6 +73,7 @@ public record HistoryIndex(
    * @param logEpoch the shard's forced recovery epoch, within which its log indexes are valid
    * @param openSegments by source id; null once the stream has ended
    */
+  @Copyable
   public record ShardStream(
       int id,
       KeyRange keys,
@@ -75,11 +81,8 @@ public record HistoryIndex(
       long endMicros,
       long lastIndex,
       long logEpoch,
-      @Nullable Map<Integer, Segment> openSegments) {
-    public ShardStream withoutOpenSegments() {
-      return new ShardStream(id, keys, startMicros, endMicros, lastIndex, logEpoch, null);
-    }
-  }
+      @Nullable Map<Integer, Segment> openSegments)
+      implements HistoryIndexShardStreamBuilder.With {}
 
   /**
    * The keys of one shard.
@@ -117,13 +120,6 @@ public record HistoryIndex(
 
   public List<TableFile> listFiles(String table) {
     return tables.getOrDefault(table, List.of());
-  }
-
-  public @Nullable Source findSource(GenerationName name) {
-    return sources.stream()
-        .filter(source -> source.getName().equals(name))
-        .findFirst()
-        .orElse(null);
   }
 
   /**

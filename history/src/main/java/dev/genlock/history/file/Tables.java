@@ -18,7 +18,10 @@ public final class Tables {
     return table.startsWith(LOG_PREFIX);
   }
 
-  /** The baselines that were saved for a deployment, as JSON. The last one counts. */
+  /**
+   * Returns the name of the table with the JSON baselines of {@code deployment}, the last of which
+   * is current.
+   */
   public static String getBaselineTable(String deployment) {
     return "baseline-" + deployment;
   }

@@ -36,7 +36,7 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
   }
 
   /** Returns whether an erasure after {@code epoch} may concern the table. */
-  boolean concernsTable(List<Source> sources, String table, long epoch) {
+  boolean appliesToTable(List<Source> sources, String table, long epoch) {
     SourceDefinition source = findSource(sources, table);
     return source == null ? Tables.isLogTable(table) : erasures.hasErasuresAfter(source, epoch);
   }
@@ -44,7 +44,7 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
   /** Returns the same instance of each block that does not change. */
   @Override
   public List<Block> filterBlocks(List<Source> sources, String table, List<Block> blocks) {
-    if (erasures.isEmpty() || !concernsTable(sources, table, 0)) {
+    if (erasures.isEmpty() || !appliesToTable(sources, table, 0)) {
       return blocks;
     }
     SourceDefinition source = findSource(sources, table);

@@ -50,7 +50,7 @@ final class FileMaintainer {
     for (Map.Entry<String, List<TableFile>> entry : writer.listFiles().entrySet()) {
       String table = entry.getKey();
       for (TableFile file :
-          filter.concernsTable(sources, table, purgedEpoch)
+          filter.appliesToTable(sources, table, purgedEpoch)
               ? entry.getValue()
               : List.<TableFile>of()) {
         List<Block> blocks = new ArrayList<>();

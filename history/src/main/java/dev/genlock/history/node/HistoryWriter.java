@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,7 @@ final class HistoryWriter {
     liveNodeIds = newLiveNodeIds;
     timeMicros = newTimeMicros;
     lastShardId = newLastShardId;
+    notifyAll();
   }
 
   synchronized void awaitSpace() throws InterruptedException {
@@ -185,20 +187,34 @@ final class HistoryWriter {
   synchronized void appendLog(Map<String, List<Block>> blocks, String nodeId, long position) {
     append(blocks, List.of());
     logPositions.put(nodeId, position);
+    notifyAll();
   }
 
   synchronized long getLogPosition(String nodeId) {
     return logPositions.getOrDefault(nodeId, 0L);
   }
 
-  synchronized long getLogMicros() {
+  private synchronized long getLogMicros() {
     return liveNodeIds.stream().mapToLong(this::getLogPosition).min().orElse(0);
+  }
+
+  /**
+   * Returns once every live store node's reads up to {@code micros} are appended, or after {@code
+   * timeout}.
+   */
+  synchronized void awaitLoggedReads(long micros, Duration timeout) throws InterruptedException {
+    awaitCondition(() -> getLogMicros() >= micros, timeout);
   }
 
   /** Returns after {@code interval}, or when the buffer is half full. */
   synchronized void awaitFlushTime(Duration interval) throws InterruptedException {
-    long endNanos = System.nanoTime() + interval.toNanos();
-    while (bufferBytes < MAX_BUFFER_BYTES / 2 && endNanos - System.nanoTime() > 0) {
+    awaitCondition(() -> bufferBytes >= MAX_BUFFER_BYTES / 2, interval);
+  }
+
+  private synchronized void awaitCondition(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && endNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
     }
   }
@@ -266,18 +282,13 @@ final class HistoryWriter {
       throw new IOException(failure);
     }
     publishIndex(
-        new HistoryIndex(
-            clusterId,
-            writerId,
-            state.timeMicros(),
-            state.lastShardId(),
-            state.lastId(),
-            purgedErasureEpoch,
-            state.sources(),
-            state.streams(),
-            state.logPositions(),
-            state.logMicros(),
-            new TreeMap<>(tables)));
+        state
+            .with()
+            .clusterId(clusterId)
+            .writerId(writerId)
+            .purgedErasureEpoch(purgedErasureEpoch)
+            .tables(new TreeMap<>(tables))
+            .build());
     unwrittenState = null;
   }
 

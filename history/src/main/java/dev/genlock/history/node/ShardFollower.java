@@ -97,7 +97,7 @@ final class ShardFollower {
   /** Ends the stream, because the shard serves no keys any more. */
   void endStream() {
     if (stream != null) {
-      writer.append(Map.of(), List.of(stream.withoutOpenSegments()));
+      writer.append(Map.of(), List.of(stream.withOpenSegments(null)));
     }
   }
 
@@ -111,7 +111,7 @@ final class ShardFollower {
             keys.shardId(),
             Timestamps.format(current.endMicros()));
         metrics.gaps.increment();
-        changedStreams.add(current.withoutOpenSegments());
+        changedStreams.add(current.withOpenSegments(null));
       }
       current = startStream(changes);
     }

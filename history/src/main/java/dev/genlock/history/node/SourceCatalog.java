@@ -100,14 +100,7 @@ final class SourceCatalog {
         (id, known) ->
             updated.put(
                 id,
-                new Source(
-                    id,
-                    known.number(),
-                    known.keyspaceId(),
-                    known.definition(),
-                    known.startMicros(),
-                    Math.min(known.endMicros(), timeMicros),
-                    known.expiredBeforeMicros())));
+                known.with().id(id).endMicros(Math.min(known.endMicros(), timeMicros)).build()));
     for (SourceGeneration source : layout.sources()) {
       Source known = sources.get(source.id());
       updated.put(

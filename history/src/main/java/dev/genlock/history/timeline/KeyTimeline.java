@@ -97,15 +97,28 @@ public final class KeyTimeline {
     }
     List<RowVersion> versions = rows.versions;
     versions.add(version);
-    // A lookup needs the versions within its margin, and the two before them.
-    int index = versions.size() - 3;
-    return !query.hasEvents()
-            && index > 0
-            && !hasTimeBetween(
-                versions.get(index).timeMicros() - query.marginMicros(),
-                version.timeMicros() + query.marginMicros())
-        ? estimateBytes(version) - estimateBytes(versions.remove(index))
-        : estimateBytes(version);
+    int index = query.hasEvents() ? 0 : findUnneededIndex(versions);
+    return estimateBytes(version) - (index > 0 ? estimateBytes(versions.remove(index)) : 0);
+  }
+
+  /**
+   * Returns the index of a version that the last of {@code versions} makes unneeded, or 0 for none.
+   * A lookup needs the final version of each commit within its margin, and of the two before them.
+   */
+  private int findUnneededIndex(List<RowVersion> versions) {
+    int previousIndex = versions.size() - 2;
+    if (previousIndex <= 0) {
+      return 0;
+    }
+    long lastMicros = versions.getLast().timeMicros();
+    if (versions.get(previousIndex).timeMicros() == lastMicros) {
+      return previousIndex;
+    }
+    return hasTimeBetween(
+            versions.get(previousIndex - 1).timeMicros() - query.marginMicros(),
+            lastMicros + query.marginMicros())
+        ? 0
+        : previousIndex - 1;
   }
 
   private static long estimateBytes(RowVersion version) {
@@ -119,6 +132,11 @@ public final class KeyTimeline {
 
   void finish() {
     rowsBySegmentId.values().forEach(rows -> rows.finish(query.hasEvents()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The sentinel is identified by its reference.
+  public static boolean isUnknownRow(byte @Nullable [] row) {
+    return row == UNKNOWN_ROW;
   }
 
   /** Returns the key's row or tombstone, null if it had none, or {@link #UNKNOWN_ROW}. */

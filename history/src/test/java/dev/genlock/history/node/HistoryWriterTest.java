@@ -11,9 +11,13 @@ import dev.genlock.testing.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,13 +67,38 @@ class HistoryWriterTest {
     assertThat(second.directory.listTableFiles()).hasSize(1).isEqualTo(files);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitForLoggedReadsEndsWhenTheLastNodeCatchesUpOrFails(boolean fails) throws Exception {
+    HistoryWriter writer = openWriter();
+    writer.updateSources(List.of(), 0, 0, List.of("first", "second"));
+    writer.appendLog(Map.of(), "first", 10);
+    FutureTask<Boolean> wait =
+        new FutureTask<>(
+            () -> {
+              writer.awaitLoggedReads(10, Duration.ofHours(1));
+              return true;
+            });
+    Thread.ofVirtual().start(wait);
+    assertThatThrownBy(() -> wait.get(100, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    if (fails) {
+      writer.updateSources(List.of(), 0, 0, List.of("first"));
+    } else {
+      writer.appendLog(Map.of(), "second", 10);
+    }
+
+    assertThat(wait).succeedsWithin(Duration.ofMinutes(1));
+  }
+
   @Test
   void aFailedFlushLosesAndRepeatsNoBlock() throws IOException {
     HistoryWriter writer = openWriter();
-    Path obstacle =
+    Path blockingFile =
         Files.createFile(Files.createDirectories(path.resolve("tables")).resolve(TABLE));
     assertThatThrownBy(() -> publishBlock(writer, 1)).isInstanceOf(IOException.class);
-    Files.delete(obstacle);
+    Files.delete(blockingFile);
     publishBlock(writer, 2);
 
     assertThat(readTags(writer.directory, writer.directory.readNewestIndex()))

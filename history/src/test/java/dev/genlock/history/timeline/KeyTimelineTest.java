@@ -78,6 +78,24 @@ class KeyTimelineTest {
     assertThat(timeline.listChangeTimes(61_000_000, 61_000_001)).isEmpty();
   }
 
+  @Test
+  void theRowBeforeACommitOfSeveralRowsIsKept() {
+    KeyTimeline timeline =
+        createTimeline(
+            null,
+            1,
+            0,
+            createCommit(1, 110, 10),
+            createCommit(1, 120, 20),
+            createCommit(1, 130, 30),
+            createCommit(1, 130, 31),
+            createCommit(1, 130, 32));
+
+    assertThat(timeline.listChangeTimes(149, 149)).containsExactly(130L);
+    assertThat(RowHeader.getEventTimeMicros(timeline.findRow(129), 0)).isEqualTo(20);
+    assertThat(RowHeader.getEventTimeMicros(timeline.findRow(149), 0)).isEqualTo(32);
+  }
+
   private static KeyTimeline createTimeline(
       @Nullable Long expiredBeforeMicros,
       int secondVersionId,

@@ -106,8 +106,9 @@ public final class FileRows {
   }
 
   /**
-   * A task's JSON output lacks a column that is null in all its rows. That is accepted if other
-   * tasks' outputs have the column beside each unmatched one, which is thus no misspelling of it.
+   * Checks the columns of each part in {@code columnsByPart}. The JSON output of a job's task omits
+   * a column that is null in all its rows. The omission is accepted if other task outputs contain
+   * that column together with each unmatched column, which therefore is not a misspelling.
    */
   private Set<String> checkColumns(List<Collection<String>> columnsByPart) {
     Set<String> allColumns = new LinkedHashSet<>();

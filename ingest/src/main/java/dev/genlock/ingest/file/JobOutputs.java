@@ -56,8 +56,9 @@ final class JobOutputs {
   }
 
   /**
-   * A committer moves each task's files out of its staging directory, and then may mark success. A
-   * job that appends, or overwrites partitions, leaves the previous job's mark until then.
+   * Throws INVALID_ARGUMENT if {@code directory} has a staging directory and no newer {@code
+   * _SUCCESS} marker. A committer moves each task's files out of staging before it writes the
+   * marker, and a job that appends or overwrites partitions leaves the previous marker until then.
    */
   void checkJobFinished(DataLocation directory) throws IOException {
     if (transactionsByDirectory.containsKey(directory)) {
@@ -84,8 +85,9 @@ final class JobOutputs {
   }
 
   /**
-   * A job that has only just begun has an empty directory and no file yet. So may a finished one,
-   * whose last move can have the time of its mark.
+   * Returns true if {@code entry} or a path below it was modified at or after {@code time}. An
+   * empty directory can belong to a job that has just begun, or to a finished job whose last move
+   * has the time of its success marker.
    */
   private static boolean hasPathSince(FileEntry entry, Instant time) throws IOException {
     if (!entry.isDirectory()) {

@@ -33,7 +33,10 @@ final class PageChecksums {
     }
   }
 
-  /** A writer gives all pages a checksum or none, so the first page without one ends the check. */
+  /**
+   * Returns true if the page checksums of {@code chunk} match. The check ends at the first page
+   * without a checksum, because a Parquet writer gives one to all pages or to none.
+   */
   private static boolean isChunkIntact(FileChannel channel, ColumnMetaData chunk)
       throws IOException {
     channel.position(

@@ -130,7 +130,10 @@ final class AvroReader implements PayloadReader {
     return elements;
   }
 
-  /** Checks the length first, so that a damaged one allocates nothing. */
+  /**
+   * Reads {@code length} bytes from {@code decoder}. It validates {@code length} first, so that a
+   * corrupt value causes no large allocation.
+   */
   private static byte[] readBytes(long length, BinaryDecoder decoder) throws IOException {
     if (length < 0 || length > decoder.inputStream().available()) {
       throw new IOException("a length is outside the value");

@@ -45,7 +45,10 @@ final class JsonSchemaReader implements PayloadReader {
     return connectSchema == null ? value : ConnectJson.convertValue(connectSchema, value);
   }
 
-  /** The inline tags of a top-level field include those of all fields inside it. */
+  /**
+   * Checks the schema's rules for {@code fields} at {@code path}, recursively. {@code inlineTags}
+   * maps each top-level field to its own tags and those of its nested fields.
+   */
   private void checkRules(String path, Map<?, ?> fields, Map<String, List<String>> inlineTags) {
     fields.forEach(
         (key, value) -> {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,19 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayloadParser {
   private static final int HEADER_SIZE = 5;
-  private static final int MAX_CACHED_SCHEMA_COUNT = 1000;
+  static final int MAX_CACHED_SCHEMA_COUNT = 1000;
 
   record CachedSchema(int id, RecordFormat format, boolean hasDebeziumType, PayloadReader reader) {}
 
   private final String subject;
-  private final @Nullable SchemaRegistryClient registry;
+  private final @Nullable SchemaLookup registry;
   private final FieldSelector fieldSelector;
   private final boolean convertsJsonTypes;
-  private final boolean fetchesSchemas;
-
-  /** Shared with the copies, whose readers are their own. */
-  private final Map<Integer, RegisteredSchema> fetchedSchemas;
-
   private final Map<Integer, CachedSchema> schemas = new HashMap<>();
 
   /**
@@ -39,28 +33,13 @@ final class PayloadParser {
    */
   PayloadParser(
       String subject,
-      @Nullable SchemaRegistryClient registry,
+      @Nullable SchemaLookup registry,
       FieldSelector fieldSelector,
       boolean convertsJsonTypes) {
     this.subject = subject;
     this.registry = registry;
     this.fieldSelector = fieldSelector;
     this.convertsJsonTypes = convertsJsonTypes;
-    fetchesSchemas = true;
-    fetchedSchemas = new ConcurrentHashMap<>();
-  }
-
-  /**
-   * Creates a parser for another thread. It throws a retryable {@link SchemaRegistryException} for
-   * a schema that {@code original} has not fetched.
-   */
-  PayloadParser(PayloadParser original, FieldSelector fieldSelector) {
-    subject = original.subject;
-    registry = original.registry;
-    this.fieldSelector = fieldSelector;
-    convertsJsonTypes = original.convertsJsonTypes;
-    fetchesSchemas = false;
-    fetchedSchemas = original.fetchedSchemas;
   }
 
   /** Returns whether {@code bytes} start with the id of a schema that can be looked up. */
@@ -76,11 +55,7 @@ final class PayloadParser {
     int id = ByteBuffer.wrap(bytes).getInt(1);
     CachedSchema schema = schemas.get(id);
     if (schema == null) {
-      RegisteredSchema registered =
-          fetchesSchemas ? registry.fetchSchema(id, subject) : fetchedSchemas.get(id);
-      if (registered == null) {
-        throw new SchemaRegistryException("schema " + id + " has not been fetched", true, null);
-      }
+      RegisteredSchema registered = registry.fetchSchema(id, subject);
       schema =
           new CachedSchema(
               id,
@@ -89,9 +64,7 @@ final class PayloadParser {
               createReader(id, registered));
       if (schemas.size() == MAX_CACHED_SCHEMA_COUNT) {
         schemas.clear();
-        fetchedSchemas.clear();
       }
-      fetchedSchemas.put(id, registered);
       schemas.put(id, schema);
     }
     return schema;

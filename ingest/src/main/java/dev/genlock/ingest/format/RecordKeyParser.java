@@ -50,25 +50,13 @@ public final class RecordKeyParser {
       KeyCodec codec,
       @Nullable KeyFormat configuredFormat,
       @Nullable Envelope envelope,
-      @Nullable SchemaRegistryClient registry) {
+      @Nullable SchemaLookup registry) {
     this.codec = codec;
     keyFields = codec.getFields();
     this.configuredFormat =
         configuredFormat == null || keyFields.size() == 1 ? configuredFormat : KeyFormat.JSON;
     isChangeStream = envelope == Envelope.DEBEZIUM;
     payloadParser = new PayloadParser(topic + "-key", registry, new KeySelector(), isChangeStream);
-  }
-
-  /**
-   * Creates a parser for another thread, which knows only the schemas that {@code original}
-   * fetches.
-   */
-  public RecordKeyParser(RecordKeyParser original) {
-    codec = original.codec;
-    keyFields = original.keyFields;
-    configuredFormat = original.configuredFormat;
-    isChangeStream = original.isChangeStream;
-    payloadParser = new PayloadParser(original.payloadParser, new KeySelector());
   }
 
   /** Returns the bits of what the rows have shown, for {@link #setObservations} after a restart. */

@@ -19,8 +19,7 @@ public final class RecordParser {
   public static final String COMMIT_TIME_FIELD = "commit_time";
 
   private final RecordFormat format;
-  private final @Nullable Envelope envelope;
-  private final DeclaredFields declaredFields;
+
   private final PayloadParser payloadParser;
   private final FieldSelector fieldSelector;
 
@@ -31,26 +30,13 @@ public final class RecordParser {
       String topic,
       RecordFormat format,
       @Nullable Envelope envelope,
-      @Nullable SchemaRegistryClient registry,
+      @Nullable SchemaLookup registry,
       Set<String> declaredNames) {
     this.format = format;
-    this.envelope = envelope;
-    declaredFields = new DeclaredFields(declaredNames);
-    fieldSelector = createSelector(envelope, declaredFields);
+
+    fieldSelector = createSelector(envelope, new DeclaredFields(declaredNames));
     payloadParser =
         new PayloadParser(topic + "-value", registry, fieldSelector, envelope == Envelope.DEBEZIUM);
-  }
-
-  /**
-   * Creates a parser for another thread, which knows only the schemas that {@code original}
-   * fetches.
-   */
-  public RecordParser(RecordParser original) {
-    format = original.format;
-    envelope = original.envelope;
-    declaredFields = original.declaredFields;
-    fieldSelector = createSelector(envelope, declaredFields);
-    payloadParser = new PayloadParser(original.payloadParser, fieldSelector);
   }
 
   private static FieldSelector createSelector(

@@ -7,5 +7,5 @@ import java.util.SequencedMap;
  *
  * @param references the text of each schema that it needs, by name, with dependencies first
  */
-record RegisteredSchema(
+public record RegisteredSchema(
     RecordFormat format, String text, SequencedMap<String, String> references, SchemaRules rules) {}

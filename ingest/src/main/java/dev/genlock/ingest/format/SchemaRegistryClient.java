@@ -29,7 +29,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Fetches schemas from a registry with Confluent's REST API. Not thread-safe. */
-public final class SchemaRegistryClient implements AutoCloseable {
+public final class SchemaRegistryClient implements SchemaLookup, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_REPLY_BYTES = 16 << 20;
   private static final int MAX_REFERENCE_COUNT = 1000;
@@ -73,7 +73,8 @@ public final class SchemaRegistryClient implements AutoCloseable {
    * Throws INVALID_ARGUMENT for an id that stays unknown, and {@link SchemaRegistryException}
    * otherwise. The registry needs {@code subject} to find an id outside its default context.
    */
-  RegisteredSchema fetchSchema(int id, String subject) {
+  @Override
+  public RegisteredSchema fetchSchema(int id, String subject) {
     String path = "/schemas/ids/" + id + "?subject=" + encodeSubject(subject);
     // Any other outcome, such as an outage, ends the time for which the id has been unknown.
     Long sinceNanos = unknownSinceNanos.remove(id);

@@ -97,7 +97,7 @@ final class SchemaRules {
                 });
   }
 
-  private SchemaRegistryException createException(JsonNode rule, String subject, String remedy) {
+  private SchemaRegistryException createException(JsonNode rule, String subject, String hint) {
     return new SchemaRegistryException(
         ("rule %s of schema %d has type %s and may transform %s on read, but Genlock applies no"
                 + " rules. %s a topic that has the transformed values.")
@@ -106,7 +106,7 @@ final class SchemaRules {
                 schemaId,
                 formatValue(rule.path("type").asString("")),
                 subject,
-                remedy),
+                hint),
         false,
         null);
   }

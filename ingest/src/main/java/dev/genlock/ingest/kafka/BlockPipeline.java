@@ -18,51 +18,20 @@ import java.util.concurrent.CompletionException;
  * Writes positioned rows in blocks, several at a time. Their order does not matter. Not
  * thread-safe.
  *
- * <p>A record without a value is dated by its timestamp, so it supersedes a later record that has
- * an earlier event time. That is right for a late row, and wrong for a row that a change stream
- * inserts again. A change event supersedes a later one if the connector's clock stepped back. The
- * pipeline stops at such a later record, before any checkpoint passes it. It asks the store only
- * about rows that are older than such a timestamp of their partition, and only if a row of their
- * block was superseded, or the earlier record of their key was unacknowledged and may arrive later.
+ * <p>The pipeline stops at a {@link SuspectRow} that an earlier record supersedes, before any
+ * checkpoint passes it. It asks the store only if a row of the suspect's block was superseded, or
+ * if that earlier record may be unacknowledged and arrive later.
  */
 final class BlockPipeline {
   private static final int BLOCK_BYTES = 1 << 20;
   private static final int MAX_PENDING_BLOCK_COUNT = 8;
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record SuspectRow(
-      int partition,
-      byte[] key,
-      RowPosition position,
-      boolean isChangeEvent,
-      long maxTimestampMillis) {
-    boolean isSupersededByEarlierRecord(RowPosition stored) {
-      long storedMillis = Math.floorDiv(stored.orderMicros(), 1000);
-      return stored.hasStreamOrigin()
-          && stored.recordOffset() < position.recordOffset()
-          && storedMillis > Math.floorDiv(position.orderMicros(), 1000)
-          && storedMillis <= maxTimestampMillis
-          && (isChangeEvent || (stored.isTombstone() && stored.eventMicros() % 1000 == 0));
-    }
-
-    String describeProblem(RowPosition stored) {
-      return (isChangeEvent
-              ? "the change is not served, because the earlier change of its key at offset %d has a later"
-                  + " timestamp. Push the key's current row or delete with --overwrite."
-              : "the row is not served, because the record without a value at offset %d deleted its key at"
-                  + " a timestamp after the row's event time. If the topic is a change stream, pass --envelope"
-                  + " debezium. If such rows are late and their keys must stay deleted, pass"
-                  + " --accept-rows-older-than-delete. Otherwise make the producer delete with _delete and an"
-                  + " event time, and push the key's current row with --overwrite.")
-          .formatted(stored.recordOffset());
-    }
-  }
 
   /** What must be known of a block until its write is checked. */
   private static final class Block {
     final Set<ByteBuffer> keysOrderedByTimestamp = new HashSet<>();
     final List<SuspectRow> suspectRows = new ArrayList<>();
     final List<SuspectRow> rowsAfterPendingRecord = new ArrayList<>();
+    long maxOrderMicros = Long.MIN_VALUE;
   }
 
   private record PendingWrite(Block block, CompletableFuture<WriteResult> result) {}
@@ -93,22 +62,19 @@ final class BlockPipeline {
    */
   void addRow(int partition, DecodedRow row, byte[] bytes, long maxTimestampMillis) {
     byte[] key = row.key();
-    boolean isChangeEvent = row.orderMicros() != null;
-    if (Math.floorDiv(row.getOrderMicros(), 1000) < maxTimestampMillis
-        && (isChangeEvent
-            || !(row.isDelete() || settings.overrides().acceptsRowsOlderThanDelete()))) {
+    SuspectRow.Kind kind = SuspectRow.findKind(row, maxTimestampMillis, settings.overrides());
+    if (kind != null) {
       SuspectRow suspect =
           new SuspectRow(
-              partition,
-              key,
-              RowPosition.read(bytes, 0, bytes.length),
-              isChangeEvent,
-              maxTimestampMillis);
+              partition, key, RowPosition.read(bytes, 0, bytes.length), kind, maxTimestampMillis);
       block.suspectRows.add(suspect);
-      if (hasPendingRecord(ByteBuffer.wrap(key))) {
+      if (kind == SuspectRow.Kind.DELETE
+          ? hasPendingRowAfter(row.getOrderMicros())
+          : hasPendingRecord(ByteBuffer.wrap(key))) {
         block.rowsAfterPendingRecord.add(suspect);
       }
     }
+    block.maxOrderMicros = Math.max(block.maxOrderMicros, row.getOrderMicros());
     if (row.isOrderedByTimestamp()) {
       block.keysOrderedByTimestamp.add(ByteBuffer.wrap(key));
     }
@@ -146,6 +112,10 @@ final class BlockPipeline {
             .anyMatch(write -> write.block().keysOrderedByTimestamp.contains(key));
   }
 
+  private boolean hasPendingRowAfter(long orderMicros) {
+    return pendingWrites.stream().anyMatch(write -> write.block().maxOrderMicros > orderMicros);
+  }
+
   private WriteResult countRows(WriteResult result) {
     metrics.savedRows().increment((double) result.rowCount());
     metrics.supersededRows().increment((double) result.supersededRowCount());
@@ -178,7 +148,7 @@ final class BlockPipeline {
             settings.topic(),
             suspect.partition(),
             suspect.position().recordOffset(),
-            RecordStopException.addSkipRemedy(
+            RecordStopException.addSkipHint(
                 suspect.describeProblem(stored.get(index)),
                 suspect.partition(),
                 suspect.position().recordOffset()),

@@ -46,7 +46,7 @@ final class ChangeValues {
   private static final Set<String> NON_FINITE_TEXTS = Set.of("NaN", "Infinity", "-Infinity");
 
   /** The remedy for a value that the database may not have logged. */
-  static final String REPLICA_IDENTITY_REMEDY =
+  static final String REPLICA_IDENTITY_HINT =
       "Run ALTER TABLE ... REPLICA IDENTITY FULL in the database, so that later events have the"
           + " value. If the table had that already, or the value is right, pass"
           + " --accept-empty-values";
@@ -66,11 +66,13 @@ final class ChangeValues {
         } else if (value != null) {
           fields.put(
               column.name(), convertValue(column.type().getElementType(), value, row.hasSchema()));
-        } else if (row.mayOmitValues() && !acceptsEmptyValues && lacksPlaceholder(column.type())) {
+        } else if (row.mayOmitValues()
+            && !acceptsEmptyValues
+            && isPlaceholderMissing(column.type())) {
           throw invalidArgument(
               "the array is null, which Debezium also sends for a large one that an update left"
                   + " unchanged. "
-                  + REPLICA_IDENTITY_REMEDY);
+                  + REPLICA_IDENTITY_HINT);
         }
       } catch (GenlockException error) {
         throw error.withContext("field " + column.name());
@@ -91,7 +93,7 @@ final class ChangeValues {
   /**
    * Debezium has none for arrays of real, double precision, numeric, smallint, bool or timestamp.
    */
-  private static boolean lacksPlaceholder(ValueType type) {
+  private static boolean isPlaceholderMissing(ValueType type) {
     return type.isList()
         && type.getElementType() != ValueType.STRING
         && type.getElementType() != ValueType.BYTES;

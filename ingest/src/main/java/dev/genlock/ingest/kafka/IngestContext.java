@@ -13,7 +13,7 @@ record IngestContext(
     SourceGeneration source,
     RecordSource records,
     RowSink sink,
-    WaitingDecoder decoder,
+    ParallelDecoder decoder,
     int readAheadBytes,
     RecordClock clock,
     IngestMetrics metrics) {

@@ -4,12 +4,12 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 
-/** The counters of one ingester, which docs/streaming.md describes. */
+/** The counters of one ingester, which docs/internals/kafka-rules.md describes. */
 record IngestMetrics(
     Counter savedRows,
     Counter supersededRows,
     Counter rejectedRecords,
-    Counter predatingRecords,
+    Counter recordsBeforeStart,
     Counter losses) {
   static IngestMetrics register(MeterRegistry meters, Tags tags) {
     return new IngestMetrics(

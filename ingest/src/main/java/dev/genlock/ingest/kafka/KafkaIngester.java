@@ -67,10 +67,8 @@ public final class KafkaIngester implements AutoCloseable {
                 source,
                 records,
                 new SessionRowSink(client, writer, settings, isStopping),
-                new WaitingDecoder(
-                    new RecordDecoder(source, settings, schemaRegistry),
-                    ForkJoinPool.commonPool(),
-                    isStopping),
+                new ParallelDecoder(
+                    source, settings, schemaRegistry, ForkJoinPool.commonPool(), isStopping),
                 READ_AHEAD_BYTES,
                 new RecordClock(
                     client::getClusterTimeMicros, client::getMaxClusterTimeMicros, isStopping),

@@ -34,8 +34,8 @@ final class KafkaSecurity {
   private KafkaSecurity() {}
 
   /**
-   * Kafka opens only the token URLs and files that system properties list. The operator wrote these
-   * properties, so they are the list unless the operator has set one.
+   * Sets the system properties that list the token URLs and files which Kafka may open to the
+   * values in the operator's {@code properties}. A system property that is already set is kept.
    */
   static void allowConfiguredTokenSources(Map<String, String> properties) {
     setDefaultList(

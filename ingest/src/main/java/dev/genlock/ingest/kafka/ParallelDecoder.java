@@ -1,9 +1,13 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.ingest.format.FetchedSchemas;
+import dev.genlock.ingest.format.SchemaLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +29,58 @@ final class ParallelDecoder {
   record PreparedRecord(
       ConsumerRecord<byte[], byte[]> record, @Nullable DecodedRow row, int decoderState) {}
 
-  private final ThreadLocal<RecordDecoder> decoders;
+  private final RecordDecoder orderedDecoder;
+  private final WaitingDecoder waitingDecoder;
+  private final ThreadLocal<RecordDecoder> speculativeDecoders;
   private final Executor executor;
 
-  ParallelDecoder(RecordDecoder decoder, Executor executor) {
-    decoders = ThreadLocal.withInitial(decoder::copyWithoutFetches);
+  ParallelDecoder(
+      SourceGeneration source,
+      IngestSettings settings,
+      @Nullable SchemaLookup registry,
+      Executor executor,
+      BooleanSupplier isStopping) {
+    FetchedSchemas schemas = registry == null ? null : new FetchedSchemas(registry);
+    orderedDecoder =
+        new RecordDecoder(source, settings, schemas == null ? null : schemas::fetchSchema);
+    waitingDecoder = new WaitingDecoder(orderedDecoder, isStopping);
+    SchemaLookup savedSchemas = schemas == null ? null : schemas::getSchema;
+    speculativeDecoders =
+        ThreadLocal.withInitial(() -> new RecordDecoder(source, settings, savedSchemas));
     this.executor = executor;
   }
 
+  /** Thread-safe, unlike the other methods. */
+  boolean isWaitingForSchemaRegistry() {
+    return waitingDecoder.isWaiting();
+  }
+
+  boolean hasForeignRecordKeys() {
+    return orderedDecoder.hasForeignRecordKeys();
+  }
+
+  int getState() {
+    return orderedDecoder.getState();
+  }
+
+  void restoreState(int state) {
+    orderedDecoder.restoreState(state);
+  }
+
+  /** Returns the speculative row of {@code prepared} if it is valid, and else decodes it again. */
+  @Nullable DecodedRow decodeRecord(PreparedRecord prepared) {
+    return prepared.row() != null && prepared.decoderState() == getState()
+        ? prepared.row()
+        : waitingDecoder.decodeRecord(prepared.record());
+  }
+
+  /** Starts to decode {@code records} on {@code executor}. */
   CompletableFuture<List<PreparedRecord>> prepareRecords(
-      List<ConsumerRecord<byte[], byte[]>> records, int decoderState) {
+      List<ConsumerRecord<byte[], byte[]>> records) {
+    int decoderState = getState();
     return CompletableFuture.supplyAsync(
         () -> {
-          RecordDecoder decoder = decoders.get();
+          RecordDecoder decoder = speculativeDecoders.get();
           List<PreparedRecord> prepared = new ArrayList<>(records.size());
           for (ConsumerRecord<byte[], byte[]> record : records) {
             prepared.add(

@@ -56,7 +56,7 @@ final class PolledBatch {
     return error;
   }
 
-  private void addPoll(ConsumerRecords<byte[], byte[]> records, WaitingDecoder decoder) {
+  private void addPoll(ConsumerRecords<byte[], byte[]> records, ParallelDecoder decoder) {
     List<CompletableFuture<List<PreparedRecord>>> recordsByPartition = new ArrayList<>();
     for (TopicPartition partition : records.partitions()) {
       List<ConsumerRecord<byte[], byte[]>> partitionRecords = records.records(partition);

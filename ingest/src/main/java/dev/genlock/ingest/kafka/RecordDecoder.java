@@ -21,7 +21,7 @@ import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.ParsedRow;
 import dev.genlock.ingest.format.RecordKeyParser;
 import dev.genlock.ingest.format.RecordParser;
-import dev.genlock.ingest.format.SchemaRegistryClient;
+import dev.genlock.ingest.format.SchemaLookup;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,8 +52,7 @@ final class RecordDecoder {
   private final RecordParser parser;
   private final RecordKeyParser keyParser;
 
-  RecordDecoder(
-      SourceGeneration source, IngestSettings settings, @Nullable SchemaRegistryClient registry) {
+  RecordDecoder(SourceGeneration source, IngestSettings settings, @Nullable SchemaLookup registry) {
     this.source = source;
     this.settings = settings;
     Set<String> knownFields = new HashSet<>();
@@ -85,25 +84,6 @@ final class RecordDecoder {
     keyParser =
         new RecordKeyParser(
             settings.topic(), keyCodec, settings.keyFormat(), settings.envelope(), registry);
-  }
-
-  private RecordDecoder(RecordDecoder original) {
-    source = original.source;
-    settings = original.settings;
-    encoder = new SourceRowEncoder(source.definition());
-    groupingKeys = new GroupingKeys(source.definition());
-    keyFields = original.keyFields;
-    timestampFields.addAll(original.timestampFields);
-    parser = new RecordParser(original.parser);
-    keyParser = new RecordKeyParser(original.keyParser);
-  }
-
-  /**
-   * Returns a decoder for another thread, which fails on a schema that this one has not fetched.
-   * Thread-safe.
-   */
-  RecordDecoder copyWithoutFetches() {
-    return new RecordDecoder(this);
   }
 
   /**
@@ -183,7 +163,10 @@ final class RecordDecoder {
         row.startsSnapshot());
   }
 
-  /** The record key of an event identifies nothing, so it is not read. */
+  /**
+   * Returns the event or retraction in {@code fields}. The Kafka record key is ignored, because it
+   * does not identify an event.
+   */
   private DecodedRow decodeEvent(Map<String, @Nullable Object> fields) {
     if (isDelete(fields)) {
       try {
@@ -225,7 +208,7 @@ final class RecordDecoder {
       throw invalidArgument(
           "a field of the deleted key is 0 or empty, as in no earlier row. Debezium sends that for"
               + " one of message.key.columns that the database did not log. "
-              + ChangeValues.REPLICA_IDENTITY_REMEDY);
+              + ChangeValues.REPLICA_IDENTITY_HINT);
     }
     Map<String, @Nullable Object> fields = new HashMap<>();
     fields.put(source.definition().timestampField(), getTimestamp(record));
@@ -242,7 +225,8 @@ final class RecordDecoder {
 
   /** Throws {@link AmbiguousRecordException} if the record must state a revision and does not. */
   private void requireRevision(ConsumerRecord<byte[], byte[]> record) {
-    if (settings.missingRevisionPolicy() == MissingRevisionPolicy.STOP && lacksRevision(record)) {
+    if (settings.missingRevisionPolicy() == MissingRevisionPolicy.STOP
+        && isRevisionMissing(record)) {
       throw new AmbiguousRecordException(
           describeRevision("absent")
               + ". Make the producer send it. To continue, set --missing-revision to accept if"
@@ -338,7 +322,7 @@ final class RecordDecoder {
         : new String(header.value(), StandardCharsets.UTF_8);
   }
 
-  private boolean lacksRevision(ConsumerRecord<byte[], byte[]> record) {
+  private boolean isRevisionMissing(ConsumerRecord<byte[], byte[]> record) {
     return source.definition().revision() != null && findRevision(record) == null;
   }
 
@@ -352,7 +336,8 @@ final class RecordDecoder {
     if (stated != null && !stated.equals(source.definition().revision())) {
       throw invalidArgument(describeRevision(formatValue(stated)));
     }
-    if (settings.missingRevisionPolicy() == MissingRevisionPolicy.REJECT && lacksRevision(record)) {
+    if (settings.missingRevisionPolicy() == MissingRevisionPolicy.REJECT
+        && isRevisionMissing(record)) {
       throw invalidArgument(describeRevision("absent"));
     }
   }

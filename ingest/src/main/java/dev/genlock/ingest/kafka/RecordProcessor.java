@@ -66,7 +66,7 @@ final class RecordProcessor {
       bytes = positioner.positionRow(record, row);
     } catch (AmbiguousRecordException error) {
       String problem =
-          RecordStopException.addSkipRemedy(
+          RecordStopException.addSkipHint(
               String.valueOf(error.getMessage()), record.partition(), record.offset());
       throw createStop(record, problem, Progress.UP_TO_RECORD);
     } catch (MissingColumnException error) {
@@ -134,7 +134,7 @@ final class RecordProcessor {
       }
       return;
     }
-    context.metrics().predatingRecords().increment();
+    context.metrics().recordsBeforeStart().increment();
     if (cursor.hasRow()) {
       // A saved row may be outdated now, which the time of the first start would not show.
       interval.recordLoss(

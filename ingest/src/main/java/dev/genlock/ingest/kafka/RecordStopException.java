@@ -26,7 +26,7 @@ final class RecordStopException extends GenlockException {
   }
 
   /** Returns {@code problem} with the remedy that applies to a single record. */
-  static String addSkipRemedy(String problem, int partition, long offset) {
+  static String addSkipHint(String problem, int partition, long offset) {
     return "%s To continue without this record, which is a loss, pass --skip-offset %d:%d."
         .formatted(problem.endsWith(".") ? problem : problem + ".", partition, offset);
   }

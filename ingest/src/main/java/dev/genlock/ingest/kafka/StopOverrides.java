@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
  *     and not Debezium's substitute for one that the database did not log
  * @param acceptsRetractionsByTimestamp whether the record timestamps of one event increase strictly
  *     from one partition to another, so that they order a retraction in all groupings
+ * @param acceptsDeletesOlderThanRow whether a record without a value may lose to an earlier record
+ *     whose event time is after its timestamp
  */
 public record StopOverrides(
     Set<RecordId> skippedRecords,
@@ -24,9 +26,10 @@ public record StopOverrides(
     boolean acceptsRowsOlderThanDelete,
     boolean replaysOldOffsets,
     boolean acceptsEmptyValues,
-    boolean acceptsRetractionsByTimestamp) {
+    boolean acceptsRetractionsByTimestamp,
+    boolean acceptsDeletesOlderThanRow) {
   public static final StopOverrides NONE =
-      new StopOverrides(Set.of(), false, false, false, false, false);
+      new StopOverrides(Set.of(), false, false, false, false, false, false);
 
   /** One record of the topic. */
   public record RecordId(int partition, long offset) {

@@ -51,7 +51,9 @@ final class TopicIngester {
   }
 
   boolean isReady() {
-    return isBrokerReachable && isRegistryReachable && !context.decoder().isWaiting();
+    return isBrokerReachable
+        && isRegistryReachable
+        && !context.decoder().isWaitingForSchemaRegistry();
   }
 
   /** Asks the broker for the partitions and their offsets. It outlasts an unreachable broker. */

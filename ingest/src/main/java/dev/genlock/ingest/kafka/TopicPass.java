@@ -109,7 +109,10 @@ final class TopicPass {
     }
   }
 
-  /** The intervals of one input are merged, so one topic would hide the other's lag or loss. */
+  /**
+   * Throws if another topic with the same name already feeds the source. The intervals of one input
+   * name are merged, so either topic would hide the other's lag or loss.
+   */
   private void checkTopicNameIsUnique() {
     String name = context.settings().topic();
     Set<String> ownPartitions = context.sink().getResumeCheckpoint().positions().keySet();

@@ -1,11 +1,7 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.ingest.format.SchemaRegistryException;
-import dev.genlock.ingest.kafka.ParallelDecoder.PreparedRecord;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,47 +17,25 @@ final class WaitingDecoder {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final RecordDecoder decoder;
-  private final ParallelDecoder parallelDecoder;
+
   private final BooleanSupplier isStopping;
   private volatile boolean isWaiting;
 
-  WaitingDecoder(RecordDecoder decoder, Executor executor, BooleanSupplier isStopping) {
-    parallelDecoder = new ParallelDecoder(decoder, executor);
+  WaitingDecoder(RecordDecoder decoder, BooleanSupplier isStopping) {
     this.decoder = decoder;
     this.isStopping = isStopping;
   }
 
-  /** Thread-safe, unlike the other methods. */
+  /** Thread-safe, unlike {@link #decodeRecord}. */
   boolean isWaiting() {
     return isWaiting;
   }
 
-  boolean hasForeignRecordKeys() {
-    return decoder.hasForeignRecordKeys();
-  }
-
-  int getState() {
-    return decoder.getState();
-  }
-
-  void restoreState(int state) {
-    decoder.restoreState(state);
-  }
-
-  /** Starts to decode {@code records} on other threads. */
-  CompletableFuture<List<PreparedRecord>> prepareRecords(
-      List<ConsumerRecord<byte[], byte[]>> records) {
-    return parallelDecoder.prepareRecords(records, decoder.getState());
-  }
-
-  @Nullable DecodedRow decodeRecord(PreparedRecord prepared) {
-    if (prepared.row() != null && prepared.decoderState() == decoder.getState()) {
-      return prepared.row();
-    }
+  @Nullable DecodedRow decodeRecord(ConsumerRecord<byte[], byte[]> record) {
     try {
       while (true) {
         try {
-          return decoder.decodeRecord(prepared.record());
+          return decoder.decodeRecord(record);
         } catch (SchemaRegistryException error) {
           if (!error.isRetryable() || isStopping.getAsBoolean()) {
             throw error;

@@ -8,6 +8,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.profile.ColumnComparison;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.LoadProgress.Phase;
@@ -132,7 +133,8 @@ public final class FileLoader {
             request.maxDeleteFraction(),
             input.listFileNames())
         .withSampleRows(validated.getSampleRows())
-        .withCompleteSince(findSnapshotStart(validated));
+        .withCompleteSince(findSnapshotStart(validated))
+        .withValuesChecked(true);
   }
 
   private LoadResult replaceRows(RowStatistics validated) {

@@ -3,6 +3,7 @@ package dev.genlock.ingest.load;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.profile.ColumnProfiles;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.ingest.file.DataFiles;

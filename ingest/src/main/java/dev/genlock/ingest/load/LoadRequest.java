@@ -1,6 +1,7 @@
 package dev.genlock.ingest.load;
 
-import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.profile.ValueRules;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.ingest.file.FileOptions;
 import java.time.Instant;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     only a column without values in which the served rows have some.
  * @param dryRun true to check the files, their values and the memory, and write nothing
  */
+@Copyable
 public record LoadRequest(
     List<String> patterns,
     LoadMode mode,
@@ -30,58 +32,24 @@ public record LoadRequest(
     FileOptions fileOptions,
     @Nullable Instant completeSince,
     @Nullable Double maxNullFraction,
-    boolean dryRun) {
+    boolean dryRun)
+    implements LoadRequestBuilder.With {
   public LoadRequest {
-    if (maxNullFraction != null && !(maxNullFraction >= 0 && maxNullFraction <= 1)) {
-      throw GenlockException.invalidArgument(
-          "--max-null-fraction is " + maxNullFraction + "; expected 0 to 1");
-    }
-  }
-
-  public LoadRequest(
-      List<String> patterns,
-      LoadMode mode,
-      @Nullable Long expectedRowCount,
-      @Nullable Instant asOf,
-      @Nullable Double maxDeleteFraction,
-      @Nullable String createdTimeColumn,
-      FileOptions fileOptions,
-      @Nullable Instant completeSince) {
-    this(
-        patterns,
-        mode,
-        expectedRowCount,
-        asOf,
-        maxDeleteFraction,
-        createdTimeColumn,
-        fileOptions,
-        completeSince,
-        null,
-        false);
-  }
-
-  public LoadRequest(
-      List<String> patterns,
-      LoadMode mode,
-      @Nullable Long expectedRowCount,
-      @Nullable Instant asOf,
-      @Nullable Double maxDeleteFraction,
-      @Nullable String createdTimeColumn,
-      FileOptions fileOptions) {
-    this(
-        patterns,
-        mode,
-        expectedRowCount,
-        asOf,
-        maxDeleteFraction,
-        createdTimeColumn,
-        fileOptions,
-        null);
+    ValueRules.checkMaxNullFraction("--max-null-fraction", maxNullFraction);
   }
 
   /** Returns a merge with no other options. */
   public static LoadRequest forPatterns(String... patterns) {
     return new LoadRequest(
-        List.of(patterns), LoadMode.MERGE, null, null, null, null, FileOptions.DEFAULT);
+        List.of(patterns),
+        LoadMode.MERGE,
+        null,
+        null,
+        null,
+        null,
+        FileOptions.DEFAULT,
+        null,
+        null,
+        false);
   }
 }

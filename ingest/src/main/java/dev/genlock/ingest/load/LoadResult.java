@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.profile.ColumnComparison;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

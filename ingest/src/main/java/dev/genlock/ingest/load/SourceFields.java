@@ -128,7 +128,7 @@ public final class SourceFields {
   }
 
   /** Returns whether the field is a column whose value only {@link #encodeRow} reads. */
-  boolean isPlainColumn(int fieldIndex) {
+  public boolean isPlainColumn(int fieldIndex) {
     return fieldIndex > keyCount
         && fieldIndex != createdTimeIndex
         && fieldIndex <= keyCount + firstKeyColumn

@@ -3,7 +3,10 @@ package dev.genlock.ingest.load;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
-import dev.genlock.ingest.load.ColumnProfiles.Profile;
+import dev.genlock.core.profile.ColumnComparison;
+import dev.genlock.core.profile.ColumnProfiles;
+import dev.genlock.core.profile.ColumnProfiles.Profile;
+import dev.genlock.core.profile.ValueRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,53 +30,30 @@ final class ValueCheck {
     }
     Double maxNullFraction = request.maxNullFraction();
     if (maxNullFraction != null) {
-      checkNullFractions(loaded, maxNullFraction);
+      throwIfRefused(ValueRules.findNullExcess(loaded, maxNullFraction));
     }
     List<String> emptyNames =
         maxNullFraction == null && request.mode() == LoadMode.REPLACE
-            ? loaded.keySet().stream().filter(loadedColumns::lacksValues).toList()
+            ? ValueRules.listEmptyColumns(loaded)
             : List.of();
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
     Map<String, Profile> stored = profileGeneration(target, target.getSource(), emptyNames);
-    checkEmptiedColumns(emptyNames, stored);
+    throwIfRefused(ValueRules.findEmptiedColumns(emptyNames, stored));
     Map<String, Profile> fed =
         stored.isEmpty() || !emptyNames.isEmpty()
             ? profileFedRows(target, emptyNames, result.warnings)
             : Map.of();
-    checkEmptiedColumns(emptyNames, fed);
+    throwIfRefused(ValueRules.findEmptiedColumns(emptyNames, fed));
     Map<String, Profile> served = stored.isEmpty() ? fed : stored;
-    loaded.forEach((name, profile) -> compareColumn(name, profile, served.get(name), result));
+    loaded.forEach(
+        (name, profile) -> result.columns.add(compareColumn(name, profile, served.get(name))));
+    result.warnings.addAll(ValueRules.listWarnings(loaded, served));
     return result;
   }
 
-  private static void checkNullFractions(Map<String, Profile> loaded, double maxNullFraction) {
-    List<String> excesses = new ArrayList<>();
-    loaded.forEach(
-        (name, profile) -> {
-          if (profile.toDistribution().computeNullFraction() > maxNullFraction) {
-            excesses.add(
-                "column %s is null in %d of %d rows"
-                    .formatted(name, profile.nullCount(), profile.rowCount()));
-          }
-        });
-    if (!excesses.isEmpty()) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "the load changed nothing, because %s, and --max-null-fraction is %s"
-              .formatted(String.join(", ", excesses), maxNullFraction));
-    }
-  }
-
-  private static void checkEmptiedColumns(List<String> emptyNames, Map<String, Profile> served) {
-    List<String> names =
-        emptyNames.stream()
-            .filter(name -> served.containsKey(name) && served.get(name).hasValues())
-            .toList();
-    if (!names.isEmpty()) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "the load changed nothing, because the files have only nulls in %s %s, where the served rows have values; pass --max-null-fraction 1 if that is intended"
-              .formatted(names.size() == 1 ? "column" : "columns", String.join(", ", names)));
+  private static void throwIfRefused(@Nullable String reason) {
+    if (reason != null) {
+      throw new GenlockException(ErrorCode.CONFLICT, "the load changed nothing, because " + reason);
     }
   }
 
@@ -105,28 +85,17 @@ final class ValueCheck {
         block -> {
           profiles.addBlock(block, block.length);
           return profiles.getRowCount() < SAMPLE_ROW_COUNT
-              || emptyNames.stream().anyMatch(profiles::lacksValues);
+              || emptyNames.stream().anyMatch(profiles::hasOnlyNulls);
         });
-    return profiles.getRowCount() == 0 ? Map.of() : profiles.getProfiles();
+    return profiles.getProfiles();
   }
 
-  private static void compareColumn(
-      String name, Profile loaded, @Nullable Profile served, Result result) {
-    result.columns.add(
-        new ColumnComparison(
-            name,
-            loaded.measure().label,
-            loaded.toDistribution(),
-            served == null ? null : served.toDistribution()));
-    String shift = served == null ? null : DistributionShift.findShift(loaded, served);
-    if (served != null && shift != null) {
-      result.warnings.add(
-          "column %s %s (loaded: %s; served: %s)"
-              .formatted(
-                  name,
-                  shift,
-                  loaded.toDistribution().formatText(),
-                  served.toDistribution().formatText()));
-    }
+  private static ColumnComparison compareColumn(
+      String name, Profile loaded, @Nullable Profile served) {
+    return new ColumnComparison(
+        name,
+        loaded.measure().label,
+        loaded.toDistribution(),
+        served == null ? null : served.toDistribution());
   }
 }

@@ -213,10 +213,10 @@ class ChangeStreamTest {
           bytes        | 'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==' | REPLICA IDENTITY FULL
           list<int32>  | [95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101] | REPLICA IDENTITY FULL
           """)
-  void valueThatCannotBeKnownStopsTheNode(String type, String value, String remedy) {
+  void valueThatCannotBeKnownStopsTheNode(String type, String value, String hint) {
     valueType = ValueType.parse(type);
 
-    assertStops(KEY, "{" + ROW_FIELDS + value + "}", remedy);
+    assertStops(KEY, "{" + ROW_FIELDS + value + "}", hint);
   }
 
   @Test
@@ -317,7 +317,7 @@ class ChangeStreamTest {
             MissingRevisionPolicy.STOP,
             null,
             envelope,
-            new StopOverrides(Set.of(), false, false, false, acceptsEmptyValues, false));
+            new StopOverrides(Set.of(), false, false, false, acceptsEmptyValues, false, false));
     return new RecordDecoder(
         new SourceGeneration(5, 1, "", createSource(), 1, List.of(), Map.of()), settings, null);
   }

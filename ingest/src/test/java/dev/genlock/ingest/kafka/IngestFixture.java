@@ -68,8 +68,7 @@ class IngestFixture {
             source,
             topic.openSource(random),
             generation.openSink(writer),
-            new WaitingDecoder(
-                new RecordDecoder(source, settings, null), Runnable::run, () -> false),
+            new ParallelDecoder(source, settings, null, Runnable::run, () -> false),
             readAheadBytes,
             new RecordClock(() -> ++nowMicros, () -> nowMicros, () -> false),
             metrics));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Runs random histories of two nodes with crashes, replays, pushes, compaction and blocks that are
  * saved out of order, and compares them with a model that knows every record.
  */
+@Tag("slow")
 class IngestModelTest {
   private static final int SEED_COUNT = 300;
   private static final int STEP_COUNT = 300;
@@ -108,7 +110,8 @@ class IngestModelTest {
       }
       generation.setTieOrder(tieOrder);
       // Rows of a compacted topic are never late, so no stop is expected there.
-      overrides = new StopOverrides(Set.of(), false, !isCompacted, false, false, false);
+      overrides =
+          new StopOverrides(Set.of(), false, !isCompacted, false, false, false, !isCompacted);
     }
 
     void runSteps() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -316,7 +317,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 1", TIMESTAMP_LINE, "--ignore-created-time");
     generation.setTieOrder(TieOrder.TIMESTAMP);
-    overrides = new StopOverrides(Set.of(), true, false, false, false, false);
+    overrides = new StopOverrides(Set.of(), true, false, false, false, false, false);
     topic.append(0, MILLIS, "b", addCreatedTime(formatRow("b", MICROS, 2), MICROS));
     runNode();
 
@@ -334,7 +335,8 @@ class RecordOrderTest extends IngestFixture {
     assertStops("future", "--skip-offset 0:2");
     assertThat(metrics.rejectedRecords().count()).isEqualTo(1);
     long stopMicros = nowMicros;
-    overrides = new StopOverrides(Set.of(RecordId.parse("0:2")), false, false, false, false, false);
+    overrides =
+        new StopOverrides(Set.of(RecordId.parse("0:2")), false, false, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
@@ -355,7 +357,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 2", "offset 1", "--envelope debezium", "--accept-rows-older-than-delete");
     assertThat(getCheckpoint().positions().values()).allMatch(position -> position <= 2);
-    overrides = new StopOverrides(Set.of(), false, true, false, false, false);
+    overrides = new StopOverrides(Set.of(), false, true, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isNull();
@@ -373,6 +375,52 @@ class RecordOrderTest extends IngestFixture {
 
       assertThatThrownBy(() -> catchUp(node)).hasMessageContaining("--envelope debezium");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OFFSET,false", "OFFSET,true", "TIMESTAMP,false", "TIMESTAMP,true"})
+  void deleteOlderThanItsPrecedingRowStopsTheNode(TieOrder tieOrder, boolean restartsAfterRow) {
+    generation.setTieOrder(tieOrder);
+    topic.append(0, MILLIS, "a", formatRow("a", MICROS + 300_000, 1));
+    if (restartsAfterRow) {
+      runNode();
+    }
+    sendDelete("a", MILLIS + 100);
+
+    assertStops("offset 1", "row at offset 0", "--accept-deletes-older-than-row");
+    overrides = new StopOverrides(Set.of(), false, false, false, false, false, true);
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(1);
+  }
+
+  @Test
+  void deleteOlderThanItsRowStopsTheNodeInWhicheverOrderTheirBlocksArrive() {
+    for (int seed = 0; seed < 20; seed++) {
+      IngestFixture fixture = new IngestFixture(seed);
+      TopicIngester node = fixture.runNode();
+      fixture.sendRow("a", MICROS + 300_000, 1);
+      while (node.copyRecords(Duration.ZERO)) {}
+      fixture.sendDelete("a", MILLIS);
+
+      assertThatThrownBy(() -> catchUp(node)).hasMessageContaining("does not delete its key");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OFFSET", "TIMESTAMP"})
+  void replayedDeleteOfAKeyThatWasWrittenAgainStopsNoNode(TieOrder tieOrder) {
+    generation.setTieOrder(tieOrder);
+    sendDelete("a", MILLIS);
+    topic.append(0, MILLIS + 5, "a", formatRow("a", MICROS + 5000, 1));
+    sendDelete("b", MILLIS + 5);
+    generation.pushRow("b", MICROS + 9000, MICROS + 9000, 2);
+
+    runNode();
+    runNode("replay");
+
+    assertThat(generation.readValue("a")).isEqualTo(1);
+    assertThat(generation.readValue("b")).isEqualTo(2);
   }
 
   @Test
@@ -452,7 +500,7 @@ class RecordOrderTest extends IngestFixture {
     assertThat(generation.readValue("a")).isEqualTo(-1);
 
     startTime = null;
-    overrides = new StopOverrides(Set.of(), false, false, true, false, false);
+    overrides = new StopOverrides(Set.of(), false, false, true, false, false, false);
     runNode("replay");
     assertThat(generation.readValue("a")).isNull();
   }

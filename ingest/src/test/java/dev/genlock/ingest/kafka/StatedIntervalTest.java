@@ -10,12 +10,14 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the period for which a node states that every record is saved. */
+@Tag("slow")
 class StatedIntervalTest extends IngestFixture {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long HOUR_MICROS = HOUR_MILLIS * 1000;
@@ -250,7 +252,7 @@ class StatedIntervalTest extends IngestFixture {
     advanceClock(Duration.ofHours(1));
     runNode();
     assertThat(getCheckpoint().sinceMicros()).isBetween(START_MICROS, firstStartMicros);
-    assertThat(metrics.predatingRecords().count()).isEqualTo(200);
+    assertThat(metrics.recordsBeforeStart().count()).isEqualTo(200);
 
     topic.append(0, START_MILLIS, "b", ROW_WITHOUT_COLUMN);
     long lossMicros = nowMicros;

@@ -10,7 +10,6 @@ import dev.genlock.core.row.EventFanOut;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
-import dev.genlock.ingest.file.FileOptions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +119,6 @@ class EventLoadTest extends LoadFixture {
   }
 
   private static LoadRequest createRequest(String file, LoadMode mode, Instant completeSince) {
-    return new LoadRequest(
-        List.of(file), mode, null, null, null, null, FileOptions.DEFAULT, completeSince);
+    return LoadRequest.forPatterns(file).withMode(mode).withCompleteSince(completeSince);
   }
 }

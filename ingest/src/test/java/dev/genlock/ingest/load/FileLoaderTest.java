@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,10 +167,7 @@ class FileLoaderTest extends LoadFixture {
             2,2020-01-01,2,2020-01-02,false
             2,2020-01-02,,2020-01-02,true
             """);
-    loadFiles(
-        target,
-        new LoadRequest(
-            List.of(file), LoadMode.MERGE, null, null, null, "created", FileOptions.DEFAULT));
+    loadFiles(target, LoadRequest.forPatterns(file).withCreatedTimeColumn("created"));
     assertThat(listValues()).containsExactly("1=1");
   }
 
@@ -182,27 +178,15 @@ class FileLoaderTest extends LoadFixture {
   private LoadResult replaceRows(Instant asOf, String... lines) {
     return loadFiles(
         target,
-        new LoadRequest(
-            List.of(writeRows(lines)),
-            LoadMode.REPLACE,
-            null,
-            asOf,
-            0.25,
-            null,
-            FileOptions.DEFAULT));
+        LoadRequest.forPatterns(writeRows(lines))
+            .withMode(LoadMode.REPLACE)
+            .withAsOf(asOf)
+            .withMaxDeleteFraction(0.25));
   }
 
   private LoadResult loadExpecting(long rowCount, String... lines) {
     return loadFiles(
-        target,
-        new LoadRequest(
-            List.of(writeRows(lines)),
-            LoadMode.MERGE,
-            rowCount,
-            null,
-            null,
-            null,
-            FileOptions.DEFAULT));
+        target, LoadRequest.forPatterns(writeRows(lines)).withExpectedRowCount(rowCount));
   }
 
   private List<String> listValues() {

@@ -20,12 +20,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load reads every file and record that it was given, in their order, or is refused. */
+@Tag("slow")
 class InputAccountingTest extends LoadFixture {
   private static final String HEADER = "id,time,x\n";
 

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,8 +46,7 @@ abstract class LoadFixture {
   }
 
   static LoadResult loadFiles(MemoryLoadTarget target, String file, FileOptions options) {
-    return loadFiles(
-        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, null, null, options));
+    return loadFiles(target, LoadRequest.forPatterns(file).withFileOptions(options));
   }
 
   static LoadResult loadFiles(MemoryLoadTarget target, LoadRequest request) {

@@ -1,6 +1,7 @@
 package dev.genlock.launcher.cluster;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the limit of all nodes together, or null for 60% of the machine
  * @param historyLocation the absolute output of the history node, or null for no such node
  */
+@Copyable
 public record ClusterOptions(
     int basePort,
     int registryNodeCount,
@@ -27,7 +29,8 @@ public record ClusterOptions(
     boolean secure,
     @Nullable Long tableMemoryBytes,
     @Nullable Long memoryBytes,
-    @Nullable String historyLocation) {
+    @Nullable String historyLocation)
+    implements ClusterOptionsBuilder.With {
   public static final int PORT_COUNT = 350;
   public static final int DEFAULT_BASE_PORT = 7700;
   public static final int MAX_STORE_NODE_COUNT = 100;
@@ -60,116 +63,16 @@ public record ClusterOptions(
     return storeNodeCount < 3 ? 1 : 3;
   }
 
-  public ClusterOptions withBasePort(int port) {
-    return new ClusterOptions(
-        port,
-        registryNodeCount,
-        storeNodeCount,
-        jvmOptions,
-        cpusByRole,
-        secure,
-        tableMemoryBytes,
-        memoryBytes,
-        historyLocation);
-  }
-
   /** Selects a port range that is unused now. */
   public ClusterOptions withFreeBasePort() {
     return withBasePort(Ports.reserveRange(PORT_COUNT));
-  }
-
-  public ClusterOptions withRegistryNodeCount(int count) {
-    return new ClusterOptions(
-        basePort,
-        count,
-        storeNodeCount,
-        jvmOptions,
-        cpusByRole,
-        secure,
-        tableMemoryBytes,
-        memoryBytes,
-        historyLocation);
-  }
-
-  public ClusterOptions withStoreNodeCount(int count) {
-    return new ClusterOptions(
-        basePort,
-        registryNodeCount,
-        count,
-        jvmOptions,
-        cpusByRole,
-        secure,
-        tableMemoryBytes,
-        memoryBytes,
-        historyLocation);
-  }
-
-  public ClusterOptions withJvmOptions(List<String> options) {
-    return new ClusterOptions(
-        basePort,
-        registryNodeCount,
-        storeNodeCount,
-        options,
-        cpusByRole,
-        secure,
-        tableMemoryBytes,
-        memoryBytes,
-        historyLocation);
-  }
-
-  public ClusterOptions withSecure(boolean enabled) {
-    return new ClusterOptions(
-        basePort,
-        registryNodeCount,
-        storeNodeCount,
-        jvmOptions,
-        cpusByRole,
-        enabled,
-        tableMemoryBytes,
-        memoryBytes,
-        historyLocation);
-  }
-
-  public ClusterOptions withTableMemoryBytes(long byteCount) {
-    return new ClusterOptions(
-        basePort,
-        registryNodeCount,
-        storeNodeCount,
-        jvmOptions,
-        cpusByRole,
-        secure,
-        byteCount,
-        memoryBytes,
-        historyLocation);
-  }
-
-  public ClusterOptions withHistoryLocation(@Nullable String location) {
-    return new ClusterOptions(
-        basePort,
-        registryNodeCount,
-        storeNodeCount,
-        jvmOptions,
-        cpusByRole,
-        secure,
-        tableMemoryBytes,
-        memoryBytes,
-        location);
   }
 
   /** Pins all nodes of {@code role} to {@code cpus}, which they share. Needs {@code taskset}. */
   public ClusterOptions withCpus(NodeRole role, List<Integer> cpus) {
     Map<NodeRole, List<Integer>> updated = new HashMap<>(cpusByRole);
     updated.put(role, List.copyOf(cpus));
-    return new ClusterOptions(
-        basePort,
-        registryNodeCount,
-        storeNodeCount,
-        jvmOptions,
-        updated,
-        secure,
-        tableMemoryBytes,
-        memoryBytes,
-        historyLocation);
+    return withCpusByRole(updated);
   }
 
   private static void checkRange(String name, int value, int minimum, int maximum) {

@@ -301,6 +301,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops all nodes with SIGTERM, then SIGKILL after a timeout, and keeps their data. */
   public void stop() {
+    // In this order the gateway's logged reads reach the history.
+    stopNodes(getNodes(NodeRole.GATEWAY));
+    stopNodes(getNodes(NodeRole.HISTORY));
     stopNodes(nodes);
   }
 

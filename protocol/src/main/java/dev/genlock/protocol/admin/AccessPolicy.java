@@ -10,13 +10,11 @@ public final class AccessPolicy {
 
   /** Returns the options with the caller's name, and the names whose definitions it may change. */
   public static AdminOptions restrictOptions(Principal principal, AdminOptions options) {
-    return new AdminOptions(
-        options.idempotencyKey(),
-        principal.resolveCaller(options.caller()),
-        options.dryRun(),
-        options.expectedEpoch(),
-        principal.isAdmin() ? null : principal.getOwnedNames(),
-        options.timeoutMillis());
+    return options
+        .with()
+        .caller(principal.resolveCaller(options.caller()))
+        .ownedNames(principal.isAdmin() ? null : principal.getOwnedNames())
+        .build();
   }
 
   /**

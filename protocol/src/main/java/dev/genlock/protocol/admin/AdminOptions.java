@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -22,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis how long a rollout, a retirement or a collection waits for the comparison of
  *     source generations, or null for the default
  */
+@Copyable
 public record AdminOptions(
     @Nullable String idempotencyKey,
     String caller,
     boolean dryRun,
     @Nullable Long expectedEpoch,
     @Nullable List<String> ownedNames,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long timeoutMillis) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long timeoutMillis)
+    implements AdminOptionsBuilder.With {
 
   /** Two thirds of a client's default request timeout, which leaves time for the refusal. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
@@ -45,29 +48,8 @@ public record AdminOptions(
     this(idempotencyKey, caller, dryRun, expectedEpoch, null, null);
   }
 
-  public AdminOptions withIdempotencyKey(@Nullable String newIdempotencyKey) {
-    return new AdminOptions(
-        newIdempotencyKey, caller, dryRun, expectedEpoch, ownedNames, timeoutMillis);
-  }
-
-  public AdminOptions withCaller(String newCaller) {
-    return new AdminOptions(
-        idempotencyKey, newCaller, dryRun, expectedEpoch, ownedNames, timeoutMillis);
-  }
-
-  public AdminOptions withDryRun(boolean newDryRun) {
-    return new AdminOptions(
-        idempotencyKey, caller, newDryRun, expectedEpoch, ownedNames, timeoutMillis);
-  }
-
-  public AdminOptions withExpectedEpoch(@Nullable Long newExpectedEpoch) {
-    return new AdminOptions(
-        idempotencyKey, caller, dryRun, newExpectedEpoch, ownedNames, timeoutMillis);
-  }
-
   public AdminOptions withTimeout(Duration timeout) {
-    return new AdminOptions(
-        idempotencyKey, caller, dryRun, expectedEpoch, ownedNames, timeout.toMillis());
+    return withTimeoutMillis(timeout.toMillis());
   }
 
   /** Returns {@code timeoutMillis} or its default, and throws if it is out of range. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
@@ -418,9 +419,14 @@ public sealed interface AdminRequest<R> {
    * @param byteCount as in {@link BeginLoad}
    * @param maxDeleteFraction the highest share of the fresh rows that it may delete; null for 0.5
    * @param files the names that the list of versions shows
+   * @param sampleRows as in {@link BeginLoad}
    * @param completeSince as in {@link SealLoad}
+   * @param maxNullFraction the highest share of nulls in any column. With null, only a column that
+   *     has no value is refused, and only if the served rows have one.
+   * @param valuesChecked true if the caller has applied the value checks to its rows already
    */
   @SuppressWarnings("ArrayRecordComponent")
+  @Copyable
   record BeginReplace(
       String source,
       int generation,
@@ -431,8 +437,10 @@ public sealed interface AdminRequest<R> {
       @Nullable Double maxDeleteFraction,
       List<String> files,
       byte @Nullable [] sampleRows,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince)
-      implements BeginDataChange {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxNullFraction,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean valuesChecked)
+      implements BeginDataChange, AdminRequestBeginReplaceBuilder.With {
     public BeginReplace(
         String source,
         int generation,
@@ -451,7 +459,6 @@ public sealed interface AdminRequest<R> {
           byteCount,
           maxDeleteFraction,
           files,
-          null,
           null);
     }
 
@@ -475,36 +482,9 @@ public sealed interface AdminRequest<R> {
           maxDeleteFraction,
           files,
           sampleRows,
-          null);
-    }
-
-    public BeginReplace withCompleteSince(@Nullable Instant time) {
-      return new BeginReplace(
-          source,
-          generation,
-          asOf,
-          newestEventTime,
-          rowCount,
-          byteCount,
-          maxDeleteFraction,
-          files,
-          sampleRows,
-          time);
-    }
-
-    /** See {@link BeginLoad#sampleRows}. */
-    public BeginReplace withSampleRows(byte @Nullable [] rows) {
-      return new BeginReplace(
-          source,
-          generation,
-          asOf,
-          newestEventTime,
-          rowCount,
-          byteCount,
-          maxDeleteFraction,
-          files,
-          rows,
-          completeSince);
+          null,
+          null,
+          false);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.record.Copyable;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
  * @param catalog the first part of versioned bytes that only the registry decodes
  * @param exportId names the other parts in {@link AdminRequest.GetCatalogPart}
  */
+@Copyable
 @SuppressWarnings("ArrayRecordComponent")
 public record CatalogReply(
     String clusterId,
@@ -21,7 +23,8 @@ public record CatalogReply(
     List<SourceTable> sources,
     byte[] catalog,
     long exportId,
-    int partCount) {
+    int partCount)
+    implements CatalogReplyBuilder.With {
   /** The size of each part but the last, which fits in one message and in one log entry. */
   public static final int PART_BYTES = 4 << 20;
 

@@ -1,6 +1,7 @@
 package dev.genlock.protocol.admin;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,13 @@ public record DataChangeReply(
    * @param keptRowCount the served rows that stay, because they are dated after {@code asOf}
    * @param asOf null for the version that no replace load made
    */
+  @Copyable
   public record Generation(
       String source,
       int version,
       int replacedVersion,
       @Nullable Instant asOf,
       long deletedRowCount,
-      long keptRowCount) {}
+      long keptRowCount)
+      implements DataChangeReplyGenerationBuilder.With {}
 }

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.record.Copyable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,7 @@ public record GarbageReply(
    * @param byteCount the memory of one replica
    * @param pinnedBy the reasons why it is kept; empty if {@code retired}
    */
+  @Copyable
   public record Generation(
       String kind,
       String name,
@@ -31,5 +33,6 @@ public record GarbageReply(
       long byteCount,
       @Nullable Instant lastRead,
       boolean retired,
-      List<String> pinnedBy) {}
+      List<String> pinnedBy)
+      implements GarbageReplyGenerationBuilder.With {}
 }

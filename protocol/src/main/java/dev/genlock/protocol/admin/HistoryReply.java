@@ -1,6 +1,7 @@
 package dev.genlock.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.control.RegistryPosition;
 import java.time.Instant;
@@ -39,8 +40,9 @@ public record HistoryReply(List<Entry> entries) {
    * @param manifestIndexes for each subject, the index of the subject that is its manifest, or -1.
    *     Stored with rollouts, because a summary lists only a few deployments; null in replies.
    * @param subjectKinds {@code source} or {@code view} for each subject, if the action can have
-   *     both. Stored from cluster version 3 on.
+   *     both. Absent in entries that predate the upgrade to release 0.3.0.
    */
+  @Copyable
   public record Entry(
       long epoch,
       Instant time,
@@ -49,5 +51,6 @@ public record HistoryReply(List<Entry> entries) {
       String summary,
       List<String> subjects,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> manifestIndexes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> subjectKinds) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> subjectKinds)
+      implements HistoryReplyEntryBuilder.With {}
 }

@@ -3,6 +3,7 @@ package dev.genlock.protocol.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.control.ReadStatistics;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings for example, shards whose rows are missing from the counts
  * @param reads the sum over {@code deployments}, without views
  */
+@Copyable
 public record StatusReply(
     long epoch,
     Instant clusterTime,
@@ -26,13 +28,13 @@ public record StatusReply(
     List<Deployment> deployments,
     NodesReply cluster,
     List<String> warnings,
-    Reads reads) {
+    Reads reads)
+    implements StatusReplyBuilder.With {
 
   public StatusReply withAddedWarnings(List<String> addedWarnings) {
     List<String> allWarnings = new ArrayList<>(warnings);
     allWarnings.addAll(addedWarnings);
-    return new StatusReply(
-        epoch, clusterTime, sources, views, deployments, cluster, allWarnings, reads);
+    return withWarnings(allWarnings);
   }
 
   /**
@@ -53,6 +55,7 @@ public record StatusReply(
    * @param problems why it is incomplete or lagging; empty if it is neither
    * @param events null unless it is a grouping of an event source
    */
+  @Copyable
   public record Source(
       String name,
       int generation,
@@ -70,26 +73,10 @@ public record StatusReply(
       List<Input> inputs,
       List<Writer> writers,
       List<String> problems,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Events events) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Events events)
+      implements StatusReplySourceBuilder.With {
     public Source withoutPositions() {
-      return new Source(
-          name,
-          generation,
-          complete,
-          lagging,
-          lastProgress,
-          lagSeconds,
-          newestEventTime,
-          rowCount,
-          byteCount,
-          dataVersion,
-          stagedDataVersion,
-          gaps,
-          declaredCompleteUntil,
-          inputs,
-          writers.stream().map(Writer::withoutPositions).toList(),
-          problems,
-          events);
+      return withWriters(writers.stream().map(Writer::withoutPositions).toList());
     }
   }
 
@@ -109,6 +96,7 @@ public record StatusReply(
       String name, boolean declared, @Nullable Instant since, @Nullable Instant until) {}
 
   /** A named writer, and the last checkpoint of its sessions. */
+  @Copyable
   public record Writer(
       String name,
       String input,
@@ -117,17 +105,10 @@ public record StatusReply(
       @Nullable Instant watermark,
       Map<String, Long> positions,
       long rejectedRecordCount,
-      @Nullable String lastRejection) {
+      @Nullable String lastRejection)
+      implements StatusReplyWriterBuilder.With {
     Writer withoutPositions() {
-      return new Writer(
-          name,
-          input,
-          open,
-          lastCheckpoint,
-          watermark,
-          Map.of(),
-          rejectedRecordCount,
-          lastRejection);
+      return withPositions(Map.of());
     }
   }
 
@@ -167,6 +148,7 @@ public record StatusReply(
    * @param watch that of the last promotion, or null
    * @param logSample the share of its reads that are logged
    */
+  @Copyable
   public record Deployment(
       String name,
       @Nullable String activeManifest,
@@ -180,7 +162,8 @@ public record StatusReply(
       @Nullable String activeModel,
       @Nullable String rollbackModel,
       @Nullable WatchStatus watch,
-      double logSample) {}
+      double logSample)
+      implements StatusReplyDeploymentBuilder.With {}
 
   /**
    * What Java clients, those in gateways included, reported in about the last minute.

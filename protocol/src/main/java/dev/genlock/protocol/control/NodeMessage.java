@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.profile.VersionProfile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -194,6 +195,7 @@ public sealed interface NodeMessage {
    * @param deletedFreshRowCount those of them that the version lacks or deletes
    * @param deletedRowCount the same among the served rows of any age
    * @param keptRowCount the served rows that stay because they are dated after the version
+   * @param profile after a merge, the columns of the loaded and of the served rows
    */
   record DataVersionReady(
       int shardId,
@@ -203,7 +205,8 @@ public sealed interface NodeMessage {
       long freshRowCount,
       long deletedFreshRowCount,
       long deletedRowCount,
-      long keptRowCount)
+      long keptRowCount,
+      VersionProfile profile)
       implements NodeMessage {}
 
   /**

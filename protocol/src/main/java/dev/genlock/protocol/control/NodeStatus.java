@@ -1,6 +1,7 @@
 package dev.genlock.protocol.control;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.transport.Batches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards every replica on the node
  * @param purgedErasureEpoch the newest erasure of which no file of the node holds a row, or 0
  */
+@Copyable
 public record NodeStatus(
     long epoch,
     List<Shard> shards,
@@ -26,7 +28,8 @@ public record NodeStatus(
     List<View> views,
     List<RouteUse> routes,
     long purgedErasureEpoch,
-    @Nullable RowSample sample) {
+    @Nullable RowSample sample)
+    implements NodeStatusBuilder.With {
   public NodeStatus(
       long epoch,
       List<Shard> shards,
@@ -35,10 +38,6 @@ public record NodeStatus(
       List<RouteUse> routes,
       long purgedErasureEpoch) {
     this(epoch, shards, sources, views, routes, purgedErasureEpoch, null);
-  }
-
-  public NodeStatus withSample(@Nullable RowSample newSample) {
-    return new NodeStatus(epoch, shards, sources, views, routes, purgedErasureEpoch, newSample);
   }
 
   /** The entries of each list in one part; an interval of activity counts as one too. */
@@ -142,7 +141,7 @@ public record NodeStatus(
    *     silence longer than {@code max_lag}, in ascending order. Each shard keeps its last 16.
    * @param comparison the result of the requested comparisons whose target it is
    * @param directWriteMicros the last write of any kind that named this generation; null if there
-   *     was none since cluster version 3
+   *     was none since the upgrade to release 0.3.0
    */
   public record Source(
       int sourceId,

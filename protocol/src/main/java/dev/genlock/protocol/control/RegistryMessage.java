@@ -6,6 +6,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,7 @@ public sealed interface RegistryMessage {
    *     use of routes
    * @param includeVectorCounts the same for the number of vectors that each deployment has read
    */
+  @Copyable
   record StatusRequest(
       long requestId,
       @Nullable List<Integer> sourceIds,
@@ -127,7 +129,7 @@ public sealed interface RegistryMessage {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeMissingValues,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeVectorCounts)
-      implements RegistryMessage {
+      implements RegistryMessage, RegistryMessageStatusRequestBuilder.With {
     /** Asks for the replicas, and the vectors that each deployment has read. */
     public static final StatusRequest SHARDS_AND_VECTORS =
         new StatusRequest(
@@ -156,23 +158,6 @@ public sealed interface RegistryMessage {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, shardId,
           false, false);
-    }
-
-    public StatusRequest withRequestId(long newRequestId) {
-      return new StatusRequest(
-          newRequestId,
-          sourceIds,
-          viewIds,
-          sampleCoverage,
-          includeRoutes,
-          lastReadDeployments,
-          openDeployments,
-          comparisons,
-          sentMicros,
-          sample,
-          recoveredShardId,
-          includeMissingValues,
-          includeVectorCounts);
     }
   }
 

@@ -3,7 +3,7 @@ package dev.genlock.protocol.control;
 import java.util.SortedMap;
 
 /**
- * What one replica holds, for the choice of the survivor of a forced recovery.
+ * What one replica holds, for the choice of the replica from which a forced recovery continues.
  *
  * @param hasDisk false for a cache, which holds no archives
  * @param timeMicros the cluster time of its newest entry that has one, or 0

@@ -32,8 +32,8 @@ final class PortBudget {
   }
 
   /**
-   * A node repeats a large frame until it passes, so a connection may grow while the other ones are
-   * within the limit.
+   * Returns the budget of the peer port: a quarter of {@code heapBytes}. A connection's own buffers
+   * do not count against it, because a node retransmits a large frame until it is accepted.
    */
   static PortBudget createForNodes(long heapBytes) {
     return new PortBudget(

@@ -8,6 +8,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.RowPosition;
 import java.util.BitSet;
 import java.util.List;
@@ -31,7 +32,6 @@ public record ClientReply(long requestId, Body body) {
    *     plus the row count is set too
    */
   public record Written(BitSet supersededRows, NextRound nextRound) implements Body {
-    public static final Written NONE = new Written(new BitSet());
 
     public Written(BitSet supersededRows) {
       this(supersededRows, new NextRound(0, 0));
@@ -47,7 +47,7 @@ public record ClientReply(long requestId, Body body) {
    */
   public record CostlySources(List<Integer> sourceIds) implements Body {}
 
-  /** A refusal or failure, with the node's epoch. */
+  /** A refusal or failure, with the node's epoch, or 0 if the client created it. */
   public record Failure(ErrorCode code, String message, long epoch) implements Body {}
 
   /**
@@ -58,6 +58,7 @@ public record ClientReply(long requestId, Body body) {
    * @param routesOmitted the changed routes are too many for one message, so {@code routes} is
    *     empty and the client must resolve its routes again
    */
+  @Copyable
   public record Update(
       String clusterId,
       long fromEpoch,
@@ -68,7 +69,7 @@ public record ClientReply(long requestId, Body body) {
       TableDelta<String, CacheLocation> caches,
       List<RouteState> routes,
       boolean routesOmitted)
-      implements Body {
+      implements Body, ClientReplyUpdateBuilder.With {
     /** Creates an update that changes only {@code routes}. */
     public static Update ofRoutes(
         String clusterId, long fromEpoch, long epoch, List<RouteState> routes) {

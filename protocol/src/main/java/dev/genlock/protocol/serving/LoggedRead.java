@@ -1,5 +1,6 @@
 package dev.genlock.protocol.serving;
 
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.FeatureStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMicros the cluster time at which the read ended, which is {@code request.time}
  * @param requestFields the names of each vector's {@code requestValues}
  */
+@Copyable
 public record LoggedRead(
     @Nullable String requestId,
     long timeMicros,
@@ -17,13 +19,9 @@ public record LoggedRead(
     long epoch,
     List<View> views,
     List<String> requestFields,
-    List<Vector> vectors) {
+    List<Vector> vectors)
+    implements LoggedReadBuilder.With {
   public static final int MAX_REQUEST_ID_LENGTH = 256;
-
-  public LoggedRead withVectors(List<Vector> newVectors) {
-    return new LoggedRead(
-        requestId, timeMicros, durationMicros, epoch, views, requestFields, newVectors);
-  }
 
   /**
    * The generation of one binding that was read.

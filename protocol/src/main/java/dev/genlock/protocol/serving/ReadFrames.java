@@ -71,7 +71,10 @@ public final class ReadFrames {
 
   private ReadFrames() {}
 
-  /** Also advances the cluster time, which the client would otherwise find too old to use. */
+  /**
+   * Marks {@code reply} as withheld, and adds {@code withheldNanos} to its cluster time, which the
+   * client would otherwise discard as outdated.
+   */
   public static void markWithheld(byte[] reply, long withheldNanos) {
     long clusterMicros = LittleEndian.getLong(reply, REPLY_CLUSTER_TIME_OFFSET);
     LittleEndian.putLong(reply, REPLY_CLUSTER_TIME_OFFSET, clusterMicros + withheldNanos / 1000);

@@ -219,7 +219,7 @@ final class RouteFrames {
 
   private static String readText(ByteBuffer frame) {
     int length = readLength(frame);
-    String text = new String(frame.array(), frame.position(), length, UTF_8);
+    String text = new String(frame.array(), frame.arrayOffset() + frame.position(), length, UTF_8);
     frame.position(frame.position() + length);
     return text;
   }

@@ -3,6 +3,7 @@ package dev.genlock.protocol.serving;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param watch null unless clients must count the missing values of this route
  * @param logFraction the share of reads that the client logs
  */
+@Copyable
 public record RouteState(
     RouteKey key,
     long epoch,
@@ -30,7 +32,8 @@ public record RouteState(
     @Nullable RouteState replacement,
     @Nullable String activeModel,
     @Nullable Watch watch,
-    double logFraction) {
+    double logFraction)
+    implements RouteStateBuilder.With {
   /** Creates a state without request views, a replacement, a model or a watch. */
   public RouteState(
       RouteKey key,
@@ -40,36 +43,6 @@ public record RouteState(
       List<View> views,
       @Nullable Refusal refusal) {
     this(key, epoch, activeManifestId, routeId, views, List.of(), refusal, null, null, null, 0);
-  }
-
-  public RouteState withReplacement(RouteState active) {
-    return new RouteState(
-        key,
-        epoch,
-        activeManifestId,
-        routeId,
-        views,
-        requestViewNumbers,
-        refusal,
-        active,
-        activeModel,
-        watch,
-        logFraction);
-  }
-
-  public RouteState withActiveModel(@Nullable String model) {
-    return new RouteState(
-        key,
-        epoch,
-        activeManifestId,
-        routeId,
-        views,
-        requestViewNumbers,
-        refusal,
-        replacement,
-        model,
-        watch,
-        logFraction);
   }
 
   /**

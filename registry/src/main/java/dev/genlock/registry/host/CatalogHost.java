@@ -83,7 +83,8 @@ public interface CatalogHost {
   /**
    * Asks one store node for its status. The id that the request carries is ignored. {@code onReply}
    * runs exactly once, never inline, with null if the node is not connected or does not answer
-   * within 2 s. A large cluster is asked a few nodes at a time.
+   * within 2 s. A node that samples the coverage of views has 20 s, while it sends heartbeats. A
+   * large cluster is asked a few nodes at a time.
    */
   void requestStatus(
       String nodeId, RegistryMessage.StatusRequest request, Consumer<@Nullable NodeStatus> onReply);

@@ -50,10 +50,10 @@ public interface CommandHost {
    * Recovers a shard that has too few live durable replicas from those that remain, at the risk of
    * losing acknowledged writes.
    *
-   * @param survivor the process to continue from, or null to choose one by the roster alone
+   * @param recoveryReplica the process to continue from, or null to choose one by the roster alone
    * @throws GenlockException if the shard is unknown or has a live primary
    */
-  void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader survivor);
+  void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader recoveryReplica);
 
   /** Applies a step that the planner has checked. */
   void applyReshardStep(ImageEditor editor, ReshardStep step);

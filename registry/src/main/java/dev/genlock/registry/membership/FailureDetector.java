@@ -113,7 +113,9 @@ public final class FailureDetector {
     getObservation(node).disconnectedNanos = nowNanos;
   }
 
-  /** The process reported that it stopped serving, so it never returns. */
+  /**
+   * Records that the process of {@code node} has stopped serving, and therefore will not resume.
+   */
   public void onStopped(NodeInfo node) {
     getObservation(node).stopped = true;
   }

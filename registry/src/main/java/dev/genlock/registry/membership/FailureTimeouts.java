@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * @param reconnectNanos after the node's connection closed
  * @param groupingNanos for which a failure waits for others that may have the same cause
  * @param localStallNanos of stall reports that a few nodes or one zone explain
- * @param widespreadStallNanos of other stall reports
+ * @param clusterWideStallNanos of other stall reports
  */
 record FailureTimeouts(
     long silenceNanos,
@@ -21,7 +21,7 @@ record FailureTimeouts(
     long reconnectNanos,
     long groupingNanos,
     long localStallNanos,
-    long widespreadStallNanos) {
+    long clusterWideStallNanos) {
 
   /** Below every timeout, so that nodes that fail together have all missed one heartbeat. */
   static final long ONE_HEARTBEAT_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS + toNanos(100);
@@ -75,7 +75,11 @@ record FailureTimeouts(
 
   /** The first exclusion of a node lasts {@code minNanos}. */
   record Backoff(long minNanos, long maxNanos) {
-    /** The larger the cluster, the less it needs one node, and the more its stalls delay. */
+    /**
+     * Returns the timeout that follows {@code previousNanos}, up to {@code maxNanos}. It grows
+     * faster with {@code nodeCount}, because a large cluster depends less on one node, and that
+     * node's stalls delay more shards.
+     */
     long computeNextNanos(long previousNanos, int nodeCount) {
       return Math.min(maxNanos, previousNanos * Math.max(2, nodeCount / 4));
     }
@@ -104,12 +108,12 @@ record FailureTimeouts(
                 (condition.recentReturnCount - TOLERATED_RECOVERY_COUNT) * toNanos(500),
                 0,
                 maxExtraNanos);
-    long widespreadStallNanos =
+    long clusterWideStallNanos =
         toNanos(10_000) * (condition.isCongested ? 2 + condition.recentExclusionCount : 1);
     if (condition.isCorrelatedFailure) {
       long leaseNanos = LeaseTimes.LEASE_NANOS;
       return new FailureTimeouts(
-          leaseNanos, leaseNanos, leaseNanos, leaseNanos, extraNanos, widespreadStallNanos);
+          leaseNanos, leaseNanos, leaseNanos, leaseNanos, extraNanos, clusterWideStallNanos);
     }
     return new FailureTimeouts(
         SILENCE_NANOS + extraNanos,
@@ -117,7 +121,7 @@ record FailureTimeouts(
         toNanos(400),
         toNanos(300),
         extraNanos,
-        widespreadStallNanos);
+        clusterWideStallNanos);
   }
 
   /**

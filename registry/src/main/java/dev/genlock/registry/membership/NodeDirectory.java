@@ -201,15 +201,6 @@ public record NodeDirectory(
   }
 
   private static NodeInfo copyNode(NodeInfo node, boolean live, boolean draining) {
-    return new NodeInfo(
-        node.id(),
-        node.incarnation(),
-        node.diskId(),
-        node.zone(),
-        node.clientAddress(),
-        node.peerAddress(),
-        node.memoryLimitBytes(),
-        live,
-        draining);
+    return node.with().live(live).draining(draining).build();
   }
 }

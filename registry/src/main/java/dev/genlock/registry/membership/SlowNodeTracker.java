@@ -68,7 +68,7 @@ final class SlowNodeTracker {
   void recordReport(SlowNode message, long nowNanos) {
     if (message.peerId() != null) {
       linkReportsByNodeId.put(message.nodeId(), new Report(message, nowNanos, nowNanos));
-      if (!isBlamedForLink(message.nodeId(), message.peerId(), nowNanos)) {
+      if (!isSuspectedForLink(message.nodeId(), message.peerId(), nowNanos)) {
         return;
       }
     }
@@ -82,7 +82,7 @@ final class SlowNodeTracker {
   }
 
   /** Excluding either end resolves a slow link, and every leader chooses the same one. */
-  private boolean isBlamedForLink(String nodeId, String peerId, long nowNanos) {
+  private boolean isSuspectedForLink(String nodeId, String peerId, long nowNanos) {
     Report peerReport = linkReportsByNodeId.get(peerId);
     return nodeId.compareTo(peerId) > 0
         && peerReport != null

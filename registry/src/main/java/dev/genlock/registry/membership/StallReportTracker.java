@@ -171,7 +171,7 @@ final class StallReportTracker {
       List<Report> allReports = new ArrayList<>(reports);
       retainResolvable(reports, image);
       if (!isLocalFault(reports, image, condition)) {
-        retainPersistentReports(reports, image, timeouts.widespreadStallNanos(), nowNanos);
+        retainPersistentReports(reports, image, timeouts.clusterWideStallNanos(), nowNanos);
       }
       int limit = Math.max(1, image.nodes().size() / 3);
       while (excludedIds.size() < limit) {

@@ -65,8 +65,8 @@ final class Release3Gaps {
     for (int i = 1; i < covered.size(); i++) {
       gaps.add(
           new Gap(
-              covered.get(i - 1).endMicros(),
-              covered.get(i).startMicros(),
+              /* startMicros= */ covered.get(i - 1).endMicros(),
+              /* endMicros= */ covered.get(i).startMicros(),
               "writes stopped for longer than max_lag"));
     }
   }
@@ -157,7 +157,10 @@ final class Release3Gaps {
     if (merged.size() > 1
         && merged.getLast().startMicros() - merged.get(merged.size() - 2).endMicros()
             > minGapMicros) {
-      addOpenGap(merged.get(merged.size() - 2).endMicros(), merged.getLast().startMicros(), reason);
+      addOpenGap(
+          /* startMicros= */ merged.get(merged.size() - 2).endMicros(),
+          /* endMicros= */ merged.getLast().startMicros(),
+          reason);
     } else if (startMicros > maxLagMicros && snapshotMicros != NONE) {
       addEndedGap(startMicros - maxLagMicros, reason);
     }

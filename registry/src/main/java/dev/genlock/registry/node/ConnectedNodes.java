@@ -2,6 +2,7 @@ package dev.genlock.registry.node;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.NodeMessage;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class ConnectedNodes {
   private static final long STATUS_TIMEOUT_NANOS = 2_000_000_000L;
 
+  /** The time of a coverage sample grows with the views, the shards and the node's load. */
+  private static final long COVERAGE_TIMEOUT_NANOS = AdminOptions.DEFAULT_TIMEOUT.toNanos();
+
+  /** A status request is abandoned before its deadline if its node is silent for this long. */
+  private static final long HEARTBEAT_TIMEOUT_NANOS = 1_000_000_000L;
+
   /** Each notice causes one lease request per node, so this bounds them to 10,000 a second. */
   private static final long NOTICE_INTERVAL_PER_NODE_NANOS = 100_000L;
 
@@ -36,9 +43,14 @@ final class ConnectedNodes {
       NodeConnection connection,
       EventLoop.Timer timeout,
       Map<Integer, NodeStatus> parts,
-      Consumer<@Nullable NodeStatus> onReply) {}
+      Consumer<@Nullable NodeStatus> onReply) {
+    StatusCall withTimeout(EventLoop.Timer newTimeout) {
+      return new StatusCall(connection, newTimeout, parts, onReply);
+    }
+  }
 
-  private record Heartbeat(long incarnation, long requestId, long memoryUsedBytes) {}
+  private record Heartbeat(
+      long incarnation, long requestId, long memoryUsedBytes, long receivedNanos) {}
 
   private final EventLoop loop;
   private final Map<String, NodeConnection> connections = new TreeMap<>();
@@ -89,7 +101,11 @@ final class ConnectedNodes {
     }
     newestHeartbeats.put(
         request.nodeId(),
-        new Heartbeat(request.incarnation(), request.requestId(), request.memoryUsedBytes()));
+        new Heartbeat(
+            request.incarnation(),
+            request.requestId(),
+            request.memoryUsedBytes(),
+            loop.getNanoTime()));
     return true;
   }
 
@@ -181,13 +197,35 @@ final class ConnectedNodes {
       return;
     }
     long requestId = nextRequestId++;
-    EventLoop.Timer timeout =
-        loop.schedule(STATUS_TIMEOUT_NANOS, () -> completeStatusCall(requestId, null));
+    boolean samplesViews = request.sampleCoverage() && !List.of().equals(request.viewIds());
+    long deadlineNanos =
+        loop.getNanoTime() + (samplesViews ? COVERAGE_TIMEOUT_NANOS : STATUS_TIMEOUT_NANOS);
+    EventLoop.Timer timeout = scheduleTimeout(requestId, nodeId, deadlineNanos);
     statusCalls.put(requestId, new StatusCall(connection, timeout, new TreeMap<>(), onReply));
     statusWindow.put(
         requestId,
         loop.schedule(STATUS_WINDOW_TIMEOUT_NANOS, () -> releaseStatusWindow(requestId)));
     connection.send(request.withRequestId(requestId));
+  }
+
+  /** A repeated request would start from nothing, so a running node has until the deadline. */
+  private EventLoop.Timer scheduleTimeout(long requestId, String nodeId, long deadlineNanos) {
+    return loop.schedule(
+        STATUS_TIMEOUT_NANOS,
+        () -> {
+          if (loop.getNanoTime() < deadlineNanos && hasRecentHeartbeat(nodeId)) {
+            statusCalls.computeIfPresent(
+                requestId,
+                (_, call) -> call.withTimeout(scheduleTimeout(requestId, nodeId, deadlineNanos)));
+          } else {
+            completeStatusCall(requestId, null);
+          }
+        });
+  }
+
+  private boolean hasRecentHeartbeat(String nodeId) {
+    Heartbeat newest = newestHeartbeats.get(nodeId);
+    return newest != null && loop.getNanoTime() - newest.receivedNanos < HEARTBEAT_TIMEOUT_NANOS;
   }
 
   void onStatusReply(NodeConnection connection, NodeMessage.StatusReply reply) {

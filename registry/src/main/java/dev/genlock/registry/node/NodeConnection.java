@@ -84,8 +84,9 @@ final class NodeConnection {
   }
 
   /**
-   * Returns the epoch at which the deltas of the next grant start. It omits those that are still in
-   * transit, since repeating them would congest the connection further.
+   * Returns the epoch at which the deltas of the next grant start: {@code sentEpoch} while {@code
+   * nowMicros} precedes {@code resendMicros}, and otherwise the node's {@code knownEpoch}.
+   * Resending deltas that are still in transit would add to the congestion.
    */
   long selectBaseEpoch(long knownEpoch, long nowMicros) {
     if (knownEpoch < sentEpoch && nowMicros < resendMicros) {

@@ -68,7 +68,10 @@ final class RedirectionMonitor {
     return true;
   }
 
-  /** A sole voter does not count, or one node's faulty link would replace the leader. */
+  /**
+   * Returns true if {@code nodeIds} has at least two nodes and includes a majority of some shard's
+   * voters. With one node, a single faulty link could replace the registry leader.
+   */
   private static boolean includesMajorityOfAShard(Set<String> nodeIds, ClusterImage image) {
     return nodeIds.size() > 1
         && image.rosters().values().stream()

@@ -248,7 +248,10 @@ public final class RegistryNode implements LogListener {
     return catalog.listWatermarks();
   }
 
-  /** An old entry after the conversion is ignored. Its node stops before it could apply it. */
+  /**
+   * Applies {@code bytes}, an entry of an earlier release, to the migration. It is ignored after
+   * the conversion; the node that proposed it stops before it could apply it.
+   */
   private void applyOldEntry(byte[] bytes) {
     if (state.getCurrent().sequence() == 0) {
       migration = migration == null ? new LogMigration() : migration;

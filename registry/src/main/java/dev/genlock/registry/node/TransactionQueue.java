@@ -229,7 +229,10 @@ final class TransactionQueue {
     }
   }
 
-  /** A repeated part has no effect, so one that may be lost is appended again. */
+  /**
+   * Appends the current part of {@code batch}, and retries until {@code attemptCount} reaches
+   * {@link #MAX_APPEND_ATTEMPT_COUNT}. A retry is safe, because a duplicate part is ignored.
+   */
   private void appendPart(Batch batch, int attemptCount) {
     if (inFlight != batch) {
       return;

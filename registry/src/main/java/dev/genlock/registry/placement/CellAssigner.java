@@ -98,7 +98,7 @@ final class CellAssigner {
       }
     }
     if (isMeasured && isSettled) {
-      relieveBusiestCell(cells, ordered);
+      rebalanceBusiestCell(cells, ordered);
     }
     removeUnneededCells(ordered, isMeasured && isSettled, nowNanos);
   }
@@ -111,7 +111,7 @@ final class CellAssigner {
   }
 
   /** Gives one more cell to the deployment whose share of the busiest cell then falls the most. */
-  private static void relieveBusiestCell(List<CellDraft> cells, List<Demand> demands) {
+  private static void rebalanceBusiestCell(List<CellDraft> cells, List<Demand> demands) {
     CellDraft busiest = Collections.max(cells, BY_LOAD);
     int memberCount = cells.stream().mapToInt(cell -> cell.nodeIds.size()).sum();
     if (busiest.getShareOfMember() > OVERLOAD_FACTOR / memberCount) {

@@ -74,7 +74,10 @@ final class CellMembership {
     return cells;
   }
 
-  /** Prefers a zone that the cell lacks, and then the one with the most spare nodes. */
+  /**
+   * Adds one of {@code spareNodes} to {@code cell}. It prefers a zone in which {@code cell} has no
+   * member, and then the zone with the most spare nodes.
+   */
   private static void addMember(CellDraft cell, List<NodeInfo> spareNodes, ClusterImage image) {
     List<String> zones =
         image.nodes().values().stream()

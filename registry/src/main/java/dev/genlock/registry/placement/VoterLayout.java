@@ -62,12 +62,12 @@ final class VoterLayout {
     }
   }
 
-  boolean suitsTier(int keyspaceId, String nodeId) {
-    return tier == null || tier.suitsVoter(nodeId, delayedKeyspaceIds.contains(keyspaceId));
+  boolean isEligibleForTier(int keyspaceId, String nodeId) {
+    return tier == null || tier.isEligibleVoter(nodeId, delayedKeyspaceIds.contains(keyspaceId));
   }
 
   long countTierConflicts(int keyspaceId, List<String> nodeIds) {
-    return nodeIds.stream().filter(id -> !suitsTier(keyspaceId, id)).count();
+    return nodeIds.stream().filter(id -> !isEligibleForTier(keyspaceId, id)).count();
   }
 
   /** Returns true if {@code node} may receive replicas. */
@@ -144,8 +144,8 @@ final class VoterLayout {
             order != 0
                 ? order
                 : Boolean.compare(
-                    suitsTier(keyspaceId, nodes.get(best).id()),
-                    suitsTier(keyspaceId, nodes.get(index).id()));
+                    isEligibleForTier(keyspaceId, nodes.get(best).id()),
+                    isEligibleForTier(keyspaceId, nodes.get(index).id()));
         order = order != 0 ? order : counts[index] - counts[best];
         order = order != 0 ? order : affinities[best] - affinities[index];
         order = order != 0 ? order : totalVoterCounts[index] - totalVoterCounts[best];

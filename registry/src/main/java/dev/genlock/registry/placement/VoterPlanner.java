@@ -96,7 +96,7 @@ final class VoterPlanner {
               keyspaceId,
               _ ->
                   assignable.stream()
-                      .filter(node -> layout.suitsTier(keyspaceId, node.id()))
+                      .filter(node -> layout.isEligibleForTier(keyspaceId, node.id()))
                       .mapToInt(node -> layout.getVoterCount(keyspaceId, node.id()))
                       .min()
                       .orElse(0));

@@ -53,7 +53,7 @@ record VoterTier(Set<String> voterIds, int otherNodeCount) {
    * Returns whether a voter belongs on the node. Other keyspaces stay beside the delayed replicas,
    * so that one node answers a whole vector.
    */
-  boolean suitsVoter(String nodeId, boolean isDelayed) {
+  boolean isEligibleVoter(String nodeId, boolean isDelayed) {
     return voterIds.contains(nodeId) ? isDelayed || otherNodeCount < voterIds.size() : !isDelayed;
   }
 }

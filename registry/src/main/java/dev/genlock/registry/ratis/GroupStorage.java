@@ -210,7 +210,10 @@ final class GroupStorage implements AutoCloseable {
     }
   }
 
-  /** Nothing is retried after a failure, because a repeated sync succeeds without writing. */
+  /**
+   * Runs {@code action} and returns true if it succeeds. After the first failure no action runs,
+   * because a repeated fsync can report success without writing the data.
+   */
   private boolean tryRun(CheckedRunnable<IOException> action) {
     try {
       if (failure == null) {

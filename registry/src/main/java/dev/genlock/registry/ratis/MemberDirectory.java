@@ -171,8 +171,10 @@ final class MemberDirectory {
 
   /** Returns an id that differs between clusters, so that Ratis refuses another one's messages. */
   RaftGroupId getGroupId() {
-    String founderIds = getFounders().stream().map(Member::diskId).collect(Collectors.joining(","));
-    return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(founderIds.getBytes(StandardCharsets.UTF_8)));
+    String initialVoterIds =
+        getFounders().stream().map(Member::diskId).collect(Collectors.joining(","));
+    return RaftGroupId.valueOf(
+        UUID.nameUUIDFromBytes(initialVoterIds.getBytes(StandardCharsets.UTF_8)));
   }
 
   Path getStorageDirectory() {

@@ -36,7 +36,7 @@ final class MemberProbe {
   List<MemberReport> getReports() {
     List<MemberReport> reports = new ArrayList<>();
     for (Peer peer : peers.values()) {
-      if (peer.report != null && loop.getNanoTime() - peer.heardNanos < REPORT_LIFETIME_NANOS) {
+      if (peer.report != null && loop.getNanoTime() - peer.lastReplyNanos < REPORT_LIFETIME_NANOS) {
         reports.add(peer.report);
       }
     }
@@ -57,7 +57,7 @@ final class MemberProbe {
     private @Nullable MemberReport report;
     private boolean awaitingReply;
     private long sentNanos;
-    private long heardNanos;
+    private long lastReplyNanos;
 
     Peer(Address address) {
       this.address = address;
@@ -80,7 +80,7 @@ final class MemberProbe {
     @Override
     public void onFrame(byte[] buffer, int offset, int length) {
       awaitingReply = false;
-      heardNanos = loop.getNanoTime();
+      lastReplyNanos = loop.getNanoTime();
       // A frame without a body means that the peer is still loading its log.
       report = length == 1 ? null : MemberReport.decodeFrame(buffer, offset, length);
     }

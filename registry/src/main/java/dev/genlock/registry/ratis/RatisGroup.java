@@ -161,7 +161,10 @@ final class RatisGroup implements AutoCloseable {
         : new LogPosition(currentTerm, last.getTerm(), last.getIndex());
   }
 
-  /** Submits one entry to the local server. No Ratis client is involved, so nothing retries it. */
+  /**
+   * Submits {@code entry} to the local server, without a Ratis client and therefore without
+   * retries.
+   */
   CompletableFuture<RaftClientReply> append(byte[] entry) throws IOException {
     return server.submitClientRequestAsync(
         RaftClientRequest.newBuilder()

@@ -54,7 +54,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
       int consensusPort,
       Path dataDirectory,
       boolean format,
-      boolean vouchForDisk,
+      boolean skipRestartCheck,
       int snapshotInterval,
       @Nullable NodeCredentials credentials) {}
 
@@ -100,7 +100,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
             settings.format());
     this.probe = new MemberProbe(loop, network);
     this.startNanos = loop.getNanoTime();
-    if (directory.isNewlyFormatted() || settings.vouchForDisk()) {
+    if (directory.isNewlyFormatted() || settings.skipRestartCheck()) {
       gate.openUnconditionally();
     }
   }
@@ -278,7 +278,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     if (!confirmedAsVoter) {
       advanceMembership(listener);
     } else {
-      reportToSoleFounder();
+      reportToSoleInitialVoter();
     }
     if (running != null) {
       running.recordCommitIndexes(lagMonitor, loop.getNanoTime());
@@ -324,7 +324,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   }
 
   /** An old copy of a sole founder asks nobody if its settings list no other address. */
-  private void reportToSoleFounder() {
+  private void reportToSoleInitialVoter() {
     List<Address> founders = directory.getFounders().stream().map(Member::address).toList();
     if (founders.size() == 1
         && !founders.contains(settings.address())

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RestartGate {
   /**
    * How long the gate waits for every voter before it accepts fewer, which may end a leader's term.
-   * Safety depends on it only beside candidates of release 0.2.0; see {@link RpcGuard#collectVote}.
+   * Safety does not depend on this timeout; see {@link RpcGuard#collectVote}.
    */
   static final long SETTLING_NANOS = 3_000_000_000L;
 
@@ -34,7 +34,7 @@ final class RestartGate {
   /** The term that the reports must reach while the leader is silent, or 0. Loop only. */
   private long fenceTerm;
 
-  /** Opens the gate for a disk that is new, or that an operator vouches for. */
+  /** Opens the gate for a disk that is new, or if {@code skipRestartCheck} is set. */
   void openUnconditionally() {
     floor = LogPosition.EMPTY;
   }
@@ -80,9 +80,9 @@ final class RestartGate {
   }
 
   /**
-   * A report that lists its sender counts as that of an intact disk. Where a minority is more than
-   * one voter, two old copies would confirm each other, so a node omits itself until its gate
-   * opens.
+   * Returns {@code voters} for this node's report, without {@code self} while the gate is closed
+   * and the group tolerates two old disks. A report that lists its sender counts as coming from an
+   * intact disk, so two restored copies would otherwise confirm each other.
    */
   List<Member> filterReportedVoters(Member self, List<Member> voters) {
     return isOpen() || !toleratesTwoOldDisks(voters.size())

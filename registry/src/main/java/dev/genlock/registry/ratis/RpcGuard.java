@@ -94,7 +94,10 @@ record RpcGuard(
     return callVoter(services, request);
   }
 
-  /** A candidate votes for itself, so the gate also applies to its own requests. */
+  /**
+   * Sends {@code request} to a voter, if this node's {@link RestartGate} permits the vote. The gate
+   * applies to a candidate's own requests, because a candidate votes for itself.
+   */
   RequestVoteReplyProto sendVoteRequest(GrpcServicesImpl services, RequestVoteRequestProto request)
       throws IOException {
     if (!permitsVote(request)) {

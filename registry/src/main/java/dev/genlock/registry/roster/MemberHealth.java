@@ -49,7 +49,10 @@ public record MemberHealth(Map<String, NodeInfo> nodes) {
         .toList();
   }
 
-  /** A commit waits for every durable member, and the roster keeps a majority of those. */
+  /**
+   * Returns true if a majority of the voters in {@code roster} are intact durable members. A commit
+   * waits for every durable member, so the roster must keep such a majority.
+   */
   boolean hasDurableMajority(Roster roster) {
     return findIntactDurable(roster).size() >= roster.getMajority();
   }

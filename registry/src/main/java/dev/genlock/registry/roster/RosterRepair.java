@@ -143,7 +143,7 @@ public final class RosterRepair {
                   + " Start the node. If its disk is lost, start it with an empty directory and repeat the command")
               .formatted(shardId, roster.primary()));
     }
-    List<String> survivors = new ArrayList<>();
+    List<String> recoveryReplicas = new ArrayList<>();
     if (process != null) {
       if (!health.isCurrent(process)) {
         throw new GenlockException(
@@ -151,24 +151,27 @@ public final class RosterRepair {
             "store node %s failed after it reported its replica of shard %d; retry"
                 .formatted(process.nodeId(), shardId));
       }
-      survivors.add(process.nodeId());
+      recoveryReplicas.add(process.nodeId());
     }
-    survivors.addAll(health.findIntactDurable(roster));
-    roster.voters().stream().filter(health::isCurrent).forEach(v -> survivors.add(v.nodeId()));
-    roster.target().voters().stream().filter(health::isLive).forEach(survivors::add);
-    NodeInfo survivor = survivors.isEmpty() ? null : editor.nodes.find(survivors.getFirst());
-    if (survivor == null) {
+    recoveryReplicas.addAll(health.findIntactDurable(roster));
+    roster.voters().stream()
+        .filter(health::isCurrent)
+        .forEach(v -> recoveryReplicas.add(v.nodeId()));
+    roster.target().voters().stream().filter(health::isLive).forEach(recoveryReplicas::add);
+    NodeInfo recoveryReplica =
+        recoveryReplicas.isEmpty() ? null : editor.nodes.find(recoveryReplicas.getFirst());
+    if (recoveryReplica == null) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE,
           "shard " + shardId + " needs one live node of " + roster.target().voters());
     }
     RosterDraft draft = new RosterDraft(roster);
     draft.voters.clear();
-    draft.voters.add(new Roster.Voter(survivor.id(), survivor.diskId()));
+    draft.voters.add(new Roster.Voter(recoveryReplica.id(), recoveryReplica.diskId()));
     draft.durable.clear();
-    draft.durable.add(survivor.id());
+    draft.durable.add(recoveryReplica.id());
     draft.setReaders(List.of(), editor.getNextEpoch());
-    draft.startTerm(survivor.id(), true);
+    draft.startTerm(recoveryReplica.id(), true);
     draft.forcedRecoveryEpoch = editor.getNextEpoch();
     draft.delayedReaders.clear();
     editor.rosters.put(draft.build());

@@ -83,7 +83,7 @@ public final class RegistryServer implements AutoCloseable {
                 settings.consensusPort(),
                 settings.dataDirectory(),
                 settings.format(),
-                settings.vouchForDisk(),
+                settings.skipRestartCheck(),
                 RatisLog.DEFAULT_SNAPSHOT_INTERVAL,
                 settings.credentials()),
             loop,

@@ -61,7 +61,7 @@ public final class RegistrySupervisor implements AutoCloseable {
     } catch (CompletionException | GenlockException failure) {
       recoverFromDiskFailure(failure);
     }
-    settings = settings.withoutVouching();
+    settings = settings.withSkipRestartCheck(false);
   }
 
   private void runServer(RegistrySettings serverSettings) {

@@ -81,7 +81,11 @@ public final class RegistryState {
         : 0;
   }
 
-  /** The log may lose, reorder and repeat entries, and hold those of deposed leaders. */
+  /**
+   * Buffers {@code part} and returns true if it is the next part of a transaction on the current
+   * state. The log may lose, reorder and duplicate entries, and may contain entries of deposed
+   * leaders.
+   */
   private boolean tryAddPart(TransactionPart part) {
     if (part.baseSequence() != current.sequence()
         || part.index() != countPendingParts(part.transactionId())) {

@@ -63,9 +63,10 @@ public final class WorkingState implements CommandHost {
   }
 
   @Override
-  public void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader survivor) {
+  public void forceRecovery(
+      ImageEditor editor, int shardId, Roster.@Nullable Reader recoveryReplica) {
     DelegateTerms.markVotersStopped(editor, shardId);
-    new RosterRepair(editor).forceRecovery(shardId, survivor);
+    new RosterRepair(editor).forceRecovery(shardId, recoveryReplica);
   }
 
   @Override

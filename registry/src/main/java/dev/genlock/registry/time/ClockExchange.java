@@ -92,7 +92,7 @@ public final class ClockExchange {
   private final class Peer implements FrameHandler {
     private final Address address;
     private @Nullable Connection connection;
-    private long heardNanos;
+    private long lastReplyNanos;
 
     Peer(Address address) {
       this.address = address;
@@ -102,9 +102,9 @@ public final class ClockExchange {
       long nowNanos = loop.getNanoTime();
       if (connection == null) {
         connection = network.connect(address, loop, this);
-        heardNanos = nowNanos;
+        lastReplyNanos = nowNanos;
       }
-      if (nowNanos - heardNanos > REPLY_TIMEOUT_NANOS) {
+      if (nowNanos - lastReplyNanos > REPLY_TIMEOUT_NANOS) {
         connection.close();
         return;
       }
@@ -115,7 +115,7 @@ public final class ClockExchange {
     @Override
     public void onFrame(byte[] buffer, int offset, int length) {
       checkFrame(buffer, offset, length, REPLY_BYTES);
-      heardNanos = loop.getNanoTime();
+      lastReplyNanos = loop.getNanoTime();
       ByteBuffer reply = ByteBuffer.wrap(buffer, offset + 2, length - 2);
       clock.recordReading(address.toString(), reply.getLong(), reply.getLong(), reply.getLong());
       clock.adjust();

@@ -25,8 +25,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class CatalogLimitTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
 

@@ -81,7 +81,9 @@ class CommandCostTest extends CatalogFixture {
 
   /** Other callers wait for the whole command, because one thread executes all commands. */
   @Test
-  @ExpectedToFail("extreme-input-delays-other-callers")
+  @ExpectedToFail(
+      value = "extreme-input-delays-other-callers",
+      withExceptions = AssertionError.class)
   void workOfOneTaskDoesNotGrowWithTheViewsOfAnApply() {
     measureCommit("warmup", 2);
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares the gate with an oracle. {@code -Dgenlock.continuity.seeds=N} runs more histories. */
+@Tag("slow")
 class ContinuityOracleTest {
   private static final int SEED_COUNT = Integer.getInteger("genlock.continuity.seeds", 150);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.profile.VersionProfile;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
@@ -65,7 +66,8 @@ abstract class DataVersionFixture extends CatalogFixture {
                   10,
                   deletedRowCount,
                   deletedRowCount,
-                  0));
+                  0,
+                  VersionProfile.EMPTY));
         }
       }
     }

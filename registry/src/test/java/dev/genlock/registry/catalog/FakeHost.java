@@ -17,8 +17,8 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.RowSample;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.machine.Operation;
+import dev.genlock.registry.catalog.machine.PreparedCommand;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.tables.CatalogTables;
 import dev.genlock.registry.host.CatalogCommand;
@@ -94,6 +94,7 @@ final class FakeHost implements CatalogHost, CommandHost {
   long registryHeapBytes = 2L << 30;
   private ClusterImage image;
   private long fencedEpoch;
+  long confirmationDelayNanos;
   private CatalogTables tables = CatalogTables.EMPTY;
 
   FakeHost() {
@@ -121,8 +122,8 @@ final class FakeHost implements CatalogHost, CommandHost {
 
   /** Executes an operation that needs no evidence. */
   void commit(Operation operation) {
-    Command command =
-        new Command(
+    PreparedCommand command =
+        new PreparedCommand(
             AdminOptions.DEFAULT, "", 0, Evidence.createEmpty(getClusterTimeMicros()), operation);
     commit(
         (commandHost, editor, timeMicros) ->
@@ -335,7 +336,7 @@ final class FakeHost implements CatalogHost, CommandHost {
   }
 
   @Override
-  public void forceRecovery(ImageEditor editor, int shardId, Roster.Reader survivor) {
+  public void forceRecovery(ImageEditor editor, int shardId, Roster.Reader recoveryReplica) {
     editor.requireNewEpoch();
   }
 
@@ -432,7 +433,11 @@ final class FakeHost implements CatalogHost, CommandHost {
 
   @Override
   public void runWhenConfirmed(Runnable onConfirmed, Consumer<GenlockException> onFailure) {
-    onConfirmed.run();
+    if (confirmationDelayNanos == 0) {
+      onConfirmed.run();
+    } else {
+      loop.schedule(confirmationDelayNanos, onConfirmed);
+    }
   }
 
   @Override

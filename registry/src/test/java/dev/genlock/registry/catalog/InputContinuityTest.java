@@ -23,11 +23,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No writer proves the delivery of another input's records, and only a close removes an input. */
+@Tag("slow")
 class InputContinuityTest extends ContinuityFixture {
   @BeforeEach
   void deploySource() {

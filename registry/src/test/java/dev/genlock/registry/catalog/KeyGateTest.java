@@ -74,7 +74,11 @@ class KeyGateTest extends ContinuityFixture {
     reportMissedRow();
     advanceTime(MINUTE);
 
-    assertNotMaintained(KEYS_MISSED, "rule 4", "newer generation 2", "declare-complete stats@1");
+    assertNotMaintained(
+        KEYS_MISSED,
+        "has missed updates (rule 4)",
+        "newer generation 2",
+        "declare-complete stats@1");
 
     reportResult(GenerationComparison.Result.MATCHED);
     assertCanRollBack();

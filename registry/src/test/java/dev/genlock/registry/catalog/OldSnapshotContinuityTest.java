@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An export that was loaded before brings no missing record, so it opens no closed gate. */
+@Tag("slow")
 class OldSnapshotContinuityTest extends DataVersionFixture {
   private final List<AdminRequest.BeginReplace> exports = new ArrayList<>();
   private final List<String> steps = new ArrayList<>();

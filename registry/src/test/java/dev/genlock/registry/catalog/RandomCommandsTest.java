@@ -28,10 +28,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends seeded random commands, and checks after each one what must always hold. */
+@Tag("slow")
 class RandomCommandsTest extends CatalogFixture {
   private static final List<String> DEPLOYMENTS = List.of("eta", "ranker");
 

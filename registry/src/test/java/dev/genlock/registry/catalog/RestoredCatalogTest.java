@@ -89,10 +89,13 @@ class RestoredCatalogTest extends RestoreFixture {
     restoreCatalog(target, exportCatalog(this));
     assertThat(target.host.getImage().deployments().get("eta").findActiveWatch()).isNotNull();
 
+    // The restored watch has no counts, so its 5 minutes begin with the leader's first poll.
+    target.advanceTime(Duration.ofMinutes(6));
+    assertThat(target.host.getImage().deployments().get("eta").findActiveWatch()).isNotNull();
     target.advanceTime(Duration.ofMinutes(6));
 
     assertThat(target.host.getImage().deployments().get("eta").watch().state())
-        .isEqualTo(PromotionWatch.State.UNREAD);
+        .isEqualTo(PromotionWatch.State.INCONCLUSIVE);
     assertThat(target.call(createRollback("eta")).deployments().getFirst().activeModel())
         .isEqualTo("v1");
   }

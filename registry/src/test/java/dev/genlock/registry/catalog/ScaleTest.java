@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks results and sizes with many deployments and generations. It asserts no durations. */
+@Tag("slow")
 class ScaleTest extends CatalogFixture {
   private static final int VIEW_COUNT = 600;
 

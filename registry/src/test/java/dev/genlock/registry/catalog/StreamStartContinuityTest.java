@@ -6,12 +6,14 @@ import static dev.genlock.core.error.RefusalReason.INPUT_GAP;
 import dev.genlock.protocol.admin.AdminRequest.CloseWriter;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the period between a load and the start of a stream. */
+@Tag("slow")
 class StreamStartContinuityTest extends ContinuityFixture {
   @BeforeEach
   void deploySource() {

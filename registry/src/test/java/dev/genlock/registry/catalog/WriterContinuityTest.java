@@ -14,9 +14,11 @@ import dev.genlock.protocol.admin.WriterReply;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Continuity of sources that writer sessions feed. */
+@Tag("slow")
 class WriterContinuityTest extends ContinuityFixture {
   @Test
   void writerThatResumesFromItsPositionsLeavesNoGap() {

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Passes the recorded logs of earlier releases through the old jars and every conversion step. */
+@Tag("slow")
 class LogMigrationTest {
   private static final Address ADDRESS = new Address("registry", 1);
   private static final byte[] MARKER = new LogEntry(0, 0, 0, null).encode();

@@ -8,6 +8,7 @@ import dev.genlock.protocol.codec.MessageCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -15,6 +16,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Converts a state in another process, whose heap is limited. */
+@Tag("slow")
 class MigrationMemoryTest {
   private static final int WRITE_COUNT = 400_000;
   private static final String OPENED = "release 0.3.0 has opened the snapshot";

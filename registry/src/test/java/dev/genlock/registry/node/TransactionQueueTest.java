@@ -308,7 +308,10 @@ class TransactionQueueTest {
             loop::execute,
             null, // A single registry node opens no connections.
             (entry, _) -> appended.add(entry),
-            newHost -> new ReplicatedCatalog(host = newHost));
+            newHost -> {
+              host = newHost;
+              return new ReplicatedCatalog(newHost);
+            });
 
     int getLastId() {
       return host.getCatalogTables().state().lastTableId();

@@ -17,8 +17,10 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class CachePlacementTest {
   private static final long MIB = 1 << 20;
   private static final int CUSTOMERS = 1;

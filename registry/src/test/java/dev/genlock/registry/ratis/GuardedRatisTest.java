@@ -38,11 +38,13 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real Ratis servers of a group of five, for which the test writes each request. */
+@Tag("slow")
 class GuardedRatisTest {
   /** Newer than every real log, so that the gates permit no election but the test's. */
   private static final LogPosition FLOOR = new LogPosition(0, 9, 9);

@@ -32,6 +32,7 @@ import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.util.DataQueue;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.util.ExceptionUtils;
 
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class RatisLogTest {
   private static final int NO_SNAPSHOTS = RatisLog.DEFAULT_SNAPSHOT_INTERVAL;
 
@@ -802,7 +804,8 @@ class RatisLogTest {
 
   private static void copyDirectory(Path source, Path target) throws IOException {
     // The member is running, so its bounds must be copied before its log, which only grows.
-    for (Path path : findFiles(source, "(?!in_use.lock).*").stream().sorted().toList()) {
+    // A .tmp file can be renamed between the listing and its copy.
+    for (Path path : findFiles(source, "(?!in_use.lock|.*[.]tmp).*").stream().sorted().toList()) {
       Files.copy(path, target.resolve(source.relativize(path)));
     }
   }

@@ -19,12 +19,14 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /** Delays single steps of an election, as a lack of CPU does. */
 @Isolated("Injected code runs in every Ratis server of the process")
+@Tag("slow")
 class StarvedElectionTest {
   private static final String BEFORE_APPEND = "RaftServerImpl.appendEntries";
   private static final String AFTER_APPEND = BEFORE_APPEND + ".logComplete";

@@ -75,13 +75,13 @@ final class TestGroup implements AutoCloseable {
     return nodes.get(index);
   }
 
-  Node start(int index, boolean vouchForDisk) throws IOException {
-    return start(index, vouchForDisk, addresses.size());
+  Node start(int index, boolean skipRestartCheck) throws IOException {
+    return start(index, skipRestartCheck, addresses.size());
   }
 
   /** Starts a member whose settings list only the first {@code addressCount} addresses. */
-  Node start(int index, boolean vouchForDisk, int addressCount) throws IOException {
-    Node node = new Node(index, vouchForDisk, addressCount);
+  Node start(int index, boolean skipRestartCheck, int addressCount) throws IOException {
+    Node node = new Node(index, skipRestartCheck, addressCount);
     nodes.put(index, node);
     return node;
   }
@@ -145,7 +145,7 @@ final class TestGroup implements AutoCloseable {
     private final EventLoop loop = network.createLoop("test-member");
     private volatile Address leader;
 
-    private Node(int index, boolean vouchForDisk, int addressCount) throws IOException {
+    private Node(int index, boolean skipRestartCheck, int addressCount) throws IOException {
       this.index = index;
       address = addresses.get(index);
       RatisLog.Settings settings =
@@ -155,7 +155,7 @@ final class TestGroup implements AutoCloseable {
               consensusPorts.get(index),
               getDirectory(index),
               true,
-              vouchForDisk,
+              skipRestartCheck,
               snapshotInterval,
               null);
       log =

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Restarts real groups from the files that interrupted and failed writes leave. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class TornWriteTest {
   private static final int NO_SNAPSHOTS = RatisLog.DEFAULT_SNAPSHOT_INTERVAL;
 

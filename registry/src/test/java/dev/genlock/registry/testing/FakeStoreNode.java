@@ -33,6 +33,7 @@ public final class FakeStoreNode implements Connection {
   public List<String> suspects = List.of();
   public long probeDelayMicros;
   public long memoryUsedBytes;
+  public long statusDelayNanos;
 
   /** True to stop sending, with the connection left open. */
   public boolean silent;
@@ -215,8 +216,7 @@ public final class FakeStoreNode implements Connection {
                   update.changes().deltas().getLast().epoch(),
                   pledgedEpoch,
                   grantees));
-      case RegistryMessage.StatusRequest request when !silent ->
-          sendMessage(new NodeMessage.StatusReply(request.requestId(), 0, 1, createStatus()));
+      case RegistryMessage.StatusRequest request when !silent -> answerStatusRequest(request);
       case RegistryMessage.WallTimeQuery query when !silent ->
           sendMessage(
               new NodeMessage.WallTimeReply(
@@ -224,6 +224,15 @@ public final class FakeStoreNode implements Connection {
                   query.sentNanos(),
                   registry.loop.getTrueTimeMicros() + wallErrorMicros));
       default -> {}
+    }
+  }
+
+  private void answerStatusRequest(RegistryMessage.StatusRequest request) {
+    NodeMessage reply = new NodeMessage.StatusReply(request.requestId(), 0, 1, createStatus());
+    if (statusDelayNanos == 0) {
+      sendMessage(reply);
+    } else {
+      registry.loop.schedule(statusDelayNanos, () -> sendMessage(reply));
     }
   }
 

@@ -106,8 +106,8 @@ public final class SimulatedConsensus {
     commit();
   }
 
-  private void electLeader(List<Member> applicants) {
-    List<Member> candidates = applicants.stream().filter(this::hasQuorum).toList();
+  private void electLeader(List<Member> eligibleMembers) {
+    List<Member> candidates = eligibleMembers.stream().filter(this::hasQuorum).toList();
     if (candidates.isEmpty()) {
       return;
     }
@@ -156,7 +156,7 @@ public final class SimulatedConsensus {
     private final Address address;
     private @Nullable SimulatedLoop loop;
     private @Nullable LogListener listener;
-    private @Nullable Member believedLeader;
+    private @Nullable Member assumedLeader;
     private long hintExpiryNanos;
     private int receivedCount;
     private int snapshotIndex;
@@ -179,7 +179,7 @@ public final class SimulatedConsensus {
                   Member.this.append(newLoop, entry, onFailure);
                 }
 
-                /** Small parts make frequent snapshots fall inside transactions too. */
+                // Small parts make frequent snapshots fall inside transactions too.
                 @Override
                 public int getMaxPartBytes() {
                   return snapshotInterval < 1024
@@ -195,7 +195,7 @@ public final class SimulatedConsensus {
               });
       loop = newLoop;
       listener = newListener;
-      believedLeader = null;
+      assumedLeader = null;
       diskFailed = false;
       receivedCount = 0;
       if (leader == this) {
@@ -234,7 +234,7 @@ public final class SimulatedConsensus {
       }
       if (leader != this) {
         scheduler.incrementCounter("consensus.append_by_deposed_leader");
-        if (believedLeader != this) {
+        if (assumedLeader != this) {
           caller.execute(onFailure);
         }
       } else if (random.nextDouble() >= faultRate) {
@@ -257,7 +257,7 @@ public final class SimulatedConsensus {
       if (!isResponsive()) {
         return;
       }
-      Member hint = believedLeader;
+      Member hint = assumedLeader;
       if (leader != null && areConnected(leader, this) && hasQuorum(leader)) {
         hint = leader;
         long timeoutNanos = random.nextLong(300_000_000, hint == this ? 12_000_000_000L : 1L << 30);
@@ -268,8 +268,8 @@ public final class SimulatedConsensus {
           leader = null;
         }
       }
-      if (hint != believedLeader) {
-        believedLeader = hint;
+      if (hint != assumedLeader) {
+        assumedLeader = hint;
         Address leaderAddress = hint == null ? null : hint.address;
         notifyListener(current -> current.onLeaderChanged(leaderAddress));
       }

@@ -140,12 +140,10 @@ public final class SimulatedDisk {
     writeFault = fault;
   }
 
-  /** Opens the disk for the process of {@code loop}, until that process stops. */
-  public ShardDisk open(SimulatedLoop loop) {
-    return open(loop, _ -> loop);
-  }
-
-  /** As {@link #open(SimulatedLoop)}, for shards that belong to other loops of that process. */
+  /**
+   * Opens the disk for the process of {@code loop}, until that process stops. {@code getShardLoop}
+   * returns the loop that owns a shard id.
+   */
   public ShardDisk open(SimulatedLoop loop, IntFunction<SimulatedLoop> getShardLoop) {
     Handle handle = new Handle(loop, getShardLoop);
     newestHandle = handle;
@@ -434,11 +432,6 @@ public final class SimulatedDisk {
           submitChange(
               WriteFault.Kind.CHECKPOINT_END, shardId, new Change(this::persist, onDurable));
         }
-      }
-
-      @Override
-      public void abort() {
-        writers.remove(shardId, this);
       }
 
       private void persist() {

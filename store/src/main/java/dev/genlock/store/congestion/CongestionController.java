@@ -105,7 +105,9 @@ public final class CongestionController {
     loop.schedule(INTERVAL_NANOS, this::endInterval);
   }
 
-  /** A restarted incarnation replaces the gauges of the last one. */
+  /**
+   * Registers the gauge {@code name}, and removes any that a previous store incarnation registered.
+   */
   private static void registerGauge(MeterRegistry meters, String name, Supplier<Number> value) {
     meters.find(name).gauges().forEach(meters::remove);
     Gauge.builder(name, value).register(meters);

@@ -33,7 +33,7 @@ final class LinkThrottle {
    */
   private static final long REPLY_LIMIT_NANOS = 5_000_000_000L;
 
-  private static final double SURGE_FACTOR = 3;
+  private static final double BURST_FACTOR = 3;
   private static final long EXTRAPOLATION_NANOS = 500_000_000L;
   private static final double REPLY_REDUCTION_FACTOR = 0.8;
   private static final double MAX_UNUSED_REPLY_FACTOR = 1.2;
@@ -161,7 +161,7 @@ final class LinkThrottle {
     long bytesPerSecond = limit.bytesPerSecond;
     long reductionNanos = limit.reductionNanos;
     double usedBytesPerSecond = sample.replyBytesPerSecond;
-    if (isSurge(limit, sample)) {
+    if (isBurst(limit, sample)) {
       bytesPerSecond = reduceRate(bytesPerSecond, 1, limit.uncongestedBytesPerSecond);
       reductionNanos = sample.nowNanos;
     } else if (delayNanos != NO_SAMPLE
@@ -189,9 +189,9 @@ final class LinkThrottle {
   }
 
   /** A surge can fill the queues so fast that reductions in steps come too late. */
-  private static boolean isSurge(ReplyLimit limit, Sample sample) {
+  private static boolean isBurst(ReplyLimit limit, Sample sample) {
     return sample.replyBytesPerSecond
-            > SURGE_FACTOR * Math.max(limit.uncongestedBytesPerSecond, MIN_REPLY_BYTES_PER_SECOND)
+            > BURST_FACTOR * Math.max(limit.uncongestedBytesPerSecond, MIN_REPLY_BYTES_PER_SECOND)
         && sample.delays.unansweredNanos() > LOW_DELAY_NANOS
         && sample.isGrantLate;
   }

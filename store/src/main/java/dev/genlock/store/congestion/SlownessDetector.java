@@ -80,7 +80,7 @@ final class SlownessDetector {
       history.removeLast();
     }
     Map<SlowCause, Long> delays = new EnumMap<>(SlowCause.class);
-    long roundTripNanos = computeWidespreadRoundTripNanos();
+    long roundTripNanos = computeClusterWideRoundTripNanos();
     if (roundTripNanos > LATE_ROUND_TRIP_NANOS && hasRecurringDelays()) {
       delays.put(SlowCause.NETWORK, roundTripNanos);
     }
@@ -107,7 +107,7 @@ final class SlownessDetector {
    * Returns the delay that most of a few peers have shown, or over a third of many, because a lossy
    * link is late only now and then. With a single peer it returns 0.
    */
-  private long computeWidespreadRoundTripNanos() {
+  private long computeClusterWideRoundTripNanos() {
     Map<String, Long> longestByNodeId = new HashMap<>();
     for (Interval interval : history) {
       interval.maxRoundTripNanosByNodeId.forEach(

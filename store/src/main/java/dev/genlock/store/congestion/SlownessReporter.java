@@ -92,7 +92,10 @@ public final class SlownessReporter {
     }
   }
 
-  /** A primary appends nothing while it waits for the layout, so that wait counts as a sync. */
+  /**
+   * Returns and resets the sync latency sample. {@code layoutWaitNanos} also counts as a sync,
+   * because a primary appends no entry while it waits for the layout.
+   */
   private long takeSyncNanos(List<LoopReport> reports) {
     long syncNanos =
         minSyncNanos != SlownessDetector.NO_SAMPLE

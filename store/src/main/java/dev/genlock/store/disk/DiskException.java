@@ -37,8 +37,9 @@ public final class DiskException extends RuntimeException {
   }
 
   /**
-   * A file that opens, but repeatedly cannot be read to its end, has a bad sector. A failure to
-   * open it, such as a lack of permissions or descriptors, says nothing about its data.
+   * Returns the exception for {@code cause}, after reading {@code file} once more. It reports
+   * damage only if {@code file} opens and the second read also fails. A failure to open, such as a
+   * missing permission or too many open files, is an ordinary I/O error.
    */
   static DiskException forReadError(Path file, IOException cause) {
     try (InputStream input = Files.newInputStream(file)) {

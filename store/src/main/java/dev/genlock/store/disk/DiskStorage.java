@@ -171,7 +171,9 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     directory.saveClusterId(clusterId);
   }
 
-  /** Replaces the saved layout durably. Call it on one thread, which it blocks. */
+  /**
+   * Replaces the saved layout by {@code layout}, and blocks until it is durable. Not thread-safe.
+   */
   public void saveLayout(ClusterLayout layout) {
     LayoutFile.writeLayout(directory, layout);
   }
@@ -221,7 +223,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   @Override
   public synchronized void append(int shardId, long entryIndex, byte[] entry, Runnable onDurable) {
     PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
-    ShardLog shard = getShardOrEmpty(shardId);
+    DiskShardLog shard = getShardOrEmpty(shardId);
     if (checkpoint != null
         && checkpoint.index >= shard.getNextIndex()
         && entryIndex > checkpoint.index) {
@@ -241,7 +243,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   @Override
   public synchronized void readEntries(
       int shardId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<byte[]>> onRead) {
-    ShardLog shard = getShardOrEmpty(shardId);
+    DiskShardLog shard = getShardOrEmpty(shardId);
     long count = Math.min(lastIndex, shard.getNextIndex() - 1) - firstIndex + 1;
     long[] positions =
         new long[shard.hasEntry(firstIndex) ? Math.clamp(count, 0, MAX_ENTRIES_PER_READ) : 0];
@@ -291,7 +293,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   @Override
   public synchronized void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {
-    ShardLog shard = getShardOrEmpty(shardId);
+    DiskShardLog shard = getShardOrEmpty(shardId);
     if (firstIndex != shard.getFirstIndex()
         || firstIndex + entries.size() != shard.getNextIndex()) {
       throw new IllegalArgumentException(
@@ -350,12 +352,12 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     }
   }
 
-  private synchronized ShardLog getShardOrEmpty(int shardId) {
+  private synchronized DiskShardLog getShardOrEmpty(int shardId) {
     if (!recovered) {
       throw new IllegalStateException("recover must be called first");
     }
-    ShardLog shard = index.findShard(shardId);
-    return shard == null ? new ShardLog() : shard;
+    DiskShardLog shard = index.findShard(shardId);
+    return shard == null ? new DiskShardLog() : shard;
   }
 
   private void submitRecord(DiskRecord record) {
@@ -369,7 +371,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   private synchronized void startSegment() {
     index.addSegment(index.getEndPosition());
     log.startSegment(index.getEndPosition());
-    for (Map.Entry<Integer, ShardLog> shard : index.getShards().entrySet()) {
+    for (Map.Entry<Integer, DiskShardLog> shard : index.getShards().entrySet()) {
       Checkpoint checkpoint = shard.getValue().getCheckpoint();
       if (checkpoint != null) {
         DiskRecord record = checkpoint.toRecord(shard.getKey());
@@ -557,23 +559,17 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
           });
     }
 
-    @Override
-    public void abort() {
-      checkWritable();
-      discard();
-    }
-
     private void commit(Checkpoint checkpoint, Runnable onDurable) {
       synchronized (DiskStorage.this) {
         pendingCheckpoints.remove(shardId);
         replaceCheckpoint(checkpoint.toRecord(shardId));
       }
-      ShardLog shard = getShardOrEmpty(shardId);
+      DiskShardLog shard = getShardOrEmpty(shardId);
       log.notifyWhenDurable(
           bindToShard(
               shardId,
               () -> {
-                // A shard that was deleted meanwhile has another ShardLog.
+                // A shard that was deleted meanwhile has another DiskShardLog.
                 if (getShardOrEmpty(shardId).equals(shard)) {
                   onDurable.run();
                 }

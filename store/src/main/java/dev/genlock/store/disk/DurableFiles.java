@@ -77,9 +77,9 @@ final class DurableFiles {
   }
 
   /**
-   * Deletes a file that nothing refers to. If a power loss restores it, recovery deletes it. The
-   * file shrinks in steps, because a device that discards freed blocks delays the log's syncs
-   * meanwhile.
+   * Deletes the unreferenced {@code file}. The deletion is not synced, because recovery repeats it
+   * after a power loss. The file is truncated by {@link #DELETION_STEP_BYTES} at a time, because a
+   * device that discards freed blocks delays the log's syncs meanwhile.
    */
   static void deleteFile(Path file) {
     try {

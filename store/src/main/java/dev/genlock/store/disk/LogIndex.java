@@ -23,17 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class LogIndex {
   private static final int RECORD_WEIGHT = 256;
 
-  private final SortedMap<Integer, ShardLog> shards = new TreeMap<>();
+  private final SortedMap<Integer, DiskShardLog> shards = new TreeMap<>();
   private final List<Segment> segments = new ArrayList<>();
   private long endPosition;
   private long checkpointBytes;
   private long tableFileBytes;
 
-  SortedMap<Integer, ShardLog> getShards() {
+  SortedMap<Integer, DiskShardLog> getShards() {
     return Collections.unmodifiableSortedMap(shards);
   }
 
-  @Nullable ShardLog findShard(int shardId) {
+  @Nullable DiskShardLog findShard(int shardId) {
     return shards.get(shardId);
   }
 
@@ -75,7 +75,7 @@ final class LogIndex {
 
   /** Applies the record that follows the end position. */
   void applyRecord(DiskRecord record) {
-    ShardLog shard = shards.computeIfAbsent(record.shardId(), _ -> new ShardLog());
+    DiskShardLog shard = shards.computeIfAbsent(record.shardId(), _ -> new DiskShardLog());
     switch (record.type()) {
       case ENTRY -> shard.addEntry(record.index(), endPosition);
       case CHECKPOINT -> {
@@ -100,7 +100,10 @@ final class LogIndex {
     List<Long> removedPositions = new ArrayList<>();
     if (segments.size() > 1) {
       long neededPosition =
-          shards.values().stream().mapToLong(ShardLog::getFirstPosition).min().orElse(endPosition);
+          shards.values().stream()
+              .mapToLong(DiskShardLog::getFirstPosition)
+              .min()
+              .orElse(endPosition);
       while (segments.size() > 1 && segments.get(1).startPosition <= neededPosition) {
         removedPositions.add(segments.removeFirst().startPosition);
       }
@@ -108,7 +111,7 @@ final class LogIndex {
     return removedPositions;
   }
 
-  private void addCheckpointSize(ShardLog shard, int sign) {
+  private void addCheckpointSize(DiskShardLog shard, int sign) {
     Checkpoint checkpoint = shard.getCheckpoint();
     if (checkpoint != null) {
       checkpointBytes += sign * checkpoint.fileSize();

@@ -32,21 +32,21 @@ final class LogWriter implements AutoCloseable {
 
   private static final int MIN_BUSY_CALLBACK_COUNT = 6;
 
-  private sealed interface Command {}
+  private sealed interface WriterTask {}
 
-  private record Append(DiskRecord record) implements Command {}
+  private record Append(DiskRecord record) implements WriterTask {}
 
-  private record StartSegment(long position) implements Command {}
+  private record StartSegment(long position) implements WriterTask {}
 
-  private record Notify(Runnable onDurable) implements Command {}
+  private record Notify(Runnable onDurable) implements WriterTask {}
 
-  private record Stop() implements Command {}
+  private record Stop() implements WriterTask {}
 
   private final SpareSegments spares;
   private final LogBounds bounds;
   private final Consumer<List<Runnable>> onCommit;
   private final Consumer<Throwable> onFailure;
-  private final BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
+  private final BlockingQueue<WriterTask> commands = new LinkedBlockingQueue<>();
   private final ByteBuffer buffer = RecordFileWriter.allocateBuffer();
   private final Thread thread =
       Thread.ofPlatform().name("genlock-log").daemon().unstarted(this::run);
@@ -95,7 +95,7 @@ final class LogWriter implements AutoCloseable {
     }
   }
 
-  private void submitCommand(Command command) {
+  private void submitCommand(WriterTask command) {
     if (!failed) {
       commands.add(command);
     }
@@ -105,7 +105,7 @@ final class LogWriter implements AutoCloseable {
     try {
       ThreadPriority.setPriority(ThreadPriority.Role.LOG_WRITER);
       try {
-        List<Command> group = new ArrayList<>();
+        List<WriterTask> group = new ArrayList<>();
         do {
           group.clear();
           long waitStartNanos = System.nanoTime();
@@ -133,10 +133,10 @@ final class LogWriter implements AutoCloseable {
   }
 
   /** Returns whether the thread continues. */
-  private boolean commitGroup(List<Command> group) {
+  private boolean commitGroup(List<WriterTask> group) {
     List<Runnable> callbacks = new ArrayList<>();
     boolean running = true;
-    for (Command command : group) {
+    for (WriterTask command : group) {
       switch (command) {
         case Append(DiskRecord record) -> getSegment().writeRecord(record);
         case StartSegment(long position) -> switchSegment(position);

@@ -167,7 +167,10 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
     submitTask(() -> commitFiles(fileIds.iterator(), onDurable));
   }
 
-  /** Each file is a task of its own, so that log entries do not wait for a large checkpoint. */
+  /**
+   * Syncs and commits the files in {@code fileIds}, and then runs {@code onDurable}. Each file is a
+   * separate task, so that log entries do not wait for a large checkpoint.
+   */
   private void commitFiles(Iterator<Long> fileIds, Runnable onDurable) throws IOException {
     Long fileId = fileIds.hasNext() ? fileIds.next() : null;
     // The file may have been deleted since the first task.

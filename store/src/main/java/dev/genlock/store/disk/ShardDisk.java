@@ -85,9 +85,6 @@ public interface ShardDisk {
      *     log may grow by as much.
      */
     void finish(long tableFileBytes, Runnable onDurable);
-
-    /** Discards the checkpoint. Not allowed after {@link #finish}. */
-    void abort();
   }
 
   /** Receives the recovered state. */

@@ -25,7 +25,7 @@ public final class AggregateReads {
 
   private final IdentityHashMap<AggregateSelection, ViewReader> readers = new IdentityHashMap<>();
   private final KeyCursor cursor = new KeyCursor();
-  private boolean lacksSummary;
+  private boolean isSummaryMissing;
 
   /**
    * Returns the reader that holds the row of a lookup, or null if the key cannot be read now.
@@ -54,13 +54,13 @@ public final class AggregateReads {
     } else {
       outcome = scanKey(null, reader);
     }
-    lacksSummary = outcome == Outcome.TOO_MANY_EVENTS;
+    isSummaryMissing = outcome == Outcome.TOO_MANY_EVENTS;
     return outcome == Outcome.COMPLETE ? reader : null;
   }
 
   /** Returns whether the last key was too large to scan, and its summary could not be read. */
-  public boolean lacksSummary() {
-    return lacksSummary;
+  public boolean isSummaryMissing() {
+    return isSummaryMissing;
   }
 
   private ViewReader getReader(AggregateSelection selection) {

@@ -32,7 +32,7 @@ final class TableSummaries {
   /** In the order in which the eviction visits them. */
   private final LinkedHashSet<KeySummary> summaries = new LinkedHashSet<>();
 
-  /** Those that are being built or repaired. */
+  /** The summaries that are being built or repaired. */
   private final LinkedHashSet<KeySummary> unfinished = new LinkedHashSet<>();
 
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
@@ -66,10 +66,6 @@ final class TableSummaries {
 
   List<LargeKey> listKeys() {
     return List.copyOf(keys);
-  }
-
-  boolean hasKeys() {
-    return !keys.isEmpty();
   }
 
   long getByteCount() {

@@ -50,7 +50,8 @@ public final class RowFileSet {
   }
 
   /**
-   * Returns the committed file that a checkpoint describes, with one reference. It reads nothing.
+   * Returns the committed file that {@code descriptor} from a checkpoint identifies, with a
+   * reference count of 1. It performs no I/O.
    */
   public RowFile openFile(ByteBuffer descriptor) {
     return addFile(RowFile.decodeDescriptor(this, descriptor));

@@ -43,8 +43,9 @@ final class DelegateConnections {
   }
 
   /**
-   * Opens the missing connections to the delegates. It closes those that have not answered for a
-   * lease time, and idle ones to other processes.
+   * Opens a connection to each delegate other than {@code self} that has none. Closes each
+   * connection that has been inactive for {@link LeaseTimes#LEASE_NANOS}, if it awaits a reply or
+   * its process is no longer a delegate.
    */
   void refreshConnections(Roster.Reader self) {
     DelegateTerm term = getImage.get().getDelegateTerm();

@@ -11,7 +11,7 @@ import dev.genlock.protocol.control.RegistryPosition;
 
 /**
  * Recognizes a registry that started from an older copy by its history, for a position without a
- * timeline. Registries of release 0.2.0 answer this query too.
+ * timeline. Release 0.3.0 saved such positions until {@code genlock cluster upgrade} had run.
  */
 final class HistoryCheck {
   /** The evidence is among the newest entries, because a refused node adds none. */

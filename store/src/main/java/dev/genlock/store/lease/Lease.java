@@ -2,6 +2,7 @@ package dev.genlock.store.lease;
 
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.record.Copyable;
 
 /**
  * The right to answer under {@code epoch} until {@code deadlineNanos} on this process's lease
@@ -13,6 +14,7 @@ import dev.genlock.core.image.TimeLimits;
  * @param requestSuspendedNanos the total suspension time when the last granted request was sent
  * @param registryEndMicros the cluster time at which the lease would end without the delegates
  */
+@Copyable
 public record Lease(
     long epoch,
     long deadlineNanos,
@@ -21,7 +23,8 @@ public record Lease(
     long anchorClusterTimeMicros,
     long requestSuspendedNanos,
     Watermarks watermarks,
-    long registryEndMicros) {
+    long registryEndMicros)
+    implements LeaseBuilder.With {
   /** Creates a lease without watermarks. */
   public Lease(
       long epoch,
@@ -66,30 +69,6 @@ public record Lease(
     return (suspendedNanos - requestSuspendedNanos) / 1000 > TimeLimits.MAX_CLOCK_SKEW_MICROS;
   }
 
-  Lease withRequestSuspendedNanos(long suspendedNanos) {
-    return new Lease(
-        epoch,
-        deadlineNanos,
-        readerDeadlineNanos,
-        anchorNanos,
-        anchorClusterTimeMicros,
-        suspendedNanos,
-        watermarks,
-        registryEndMicros);
-  }
-
-  Lease withWatermarks(Watermarks newWatermarks) {
-    return new Lease(
-        epoch,
-        deadlineNanos,
-        readerDeadlineNanos,
-        anchorNanos,
-        anchorClusterTimeMicros,
-        requestSuspendedNanos,
-        newWatermarks,
-        registryEndMicros);
-  }
-
   /**
    * Returns the lease after a grant for a request sent at {@code sentNanos} on the lease clock. The
    * grant's epoch was current at some time after that, so the deadline also holds for any newer
@@ -125,40 +104,17 @@ public record Lease(
 
   /** Returns the lease on the same epoch with another estimate of cluster time. */
   Lease withClusterTime(long nowNanos, long clusterTimeMicros) {
-    return new Lease(
-        epoch,
-        deadlineNanos,
-        readerDeadlineNanos,
-        nowNanos,
-        clusterTimeMicros,
-        requestSuspendedNanos,
-        watermarks,
-        registryEndMicros);
+    return with().anchorNanos(nowNanos).anchorClusterTimeMicros(clusterTimeMicros).build();
   }
 
   /** Returns the lease on {@code newEpoch}, which ends no earlier than {@code minDeadlineNanos}. */
   Lease withEpoch(long newEpoch, long minDeadlineNanos) {
-    return new Lease(
-        newEpoch,
-        getLater(deadlineNanos, minDeadlineNanos),
-        readerDeadlineNanos,
-        anchorNanos,
-        anchorClusterTimeMicros,
-        requestSuspendedNanos,
-        watermarks,
-        registryEndMicros);
+    return with().epoch(newEpoch).deadlineNanos(getLater(deadlineNanos, minDeadlineNanos)).build();
   }
 
   Lease extendReading(long sentNanos) {
-    return new Lease(
-        epoch,
-        deadlineNanos,
-        getLater(readerDeadlineNanos, sentNanos + LeaseTimes.READER_LEASE_NANOS),
-        anchorNanos,
-        anchorClusterTimeMicros,
-        requestSuspendedNanos,
-        watermarks,
-        registryEndMicros);
+    return withReaderDeadlineNanos(
+        getLater(readerDeadlineNanos, sentNanos + LeaseTimes.READER_LEASE_NANOS));
   }
 
   private static long getLater(long firstNanos, long secondNanos) {

@@ -10,7 +10,7 @@ import static dev.genlock.core.image.LeaseTimes.MAX_RATE_RATIO;
 public final class ReferenceInterval {
   private final long referenceId;
   private boolean isKnown;
-  private boolean isContradicted;
+  private boolean hasConflict;
 
   // The reference showed at least lowerNanos at the local time lowerLocalNanos.
   private long lowerNanos;
@@ -38,7 +38,7 @@ public final class ReferenceInterval {
 
   /** Returns whether there is an upper bound, and no round trip has shown a wrong clock rate. */
   public boolean isBounded() {
-    return isKnown && !isContradicted;
+    return isKnown && !hasConflict;
   }
 
   /** Returns the latest time that the reference may show at {@code localNanos}. */
@@ -68,8 +68,7 @@ public final class ReferenceInterval {
   /** The reference showed {@code timeNanos} between two local times. */
   public void addSample(long sentNanos, long timeNanos, long receivedNanos) {
     boolean isBelowLowerBound = isKnown && timeNanos - getEarliestNanos(sentNanos) < 0;
-    isContradicted |=
-        isBelowLowerBound || (isKnown && timeNanos - getLatestNanos(receivedNanos) > 0);
+    hasConflict |= isBelowLowerBound || (isKnown && timeNanos - getLatestNanos(receivedNanos) > 0);
     if (!isKnown || isBelowLowerBound || timeNanos - getEarliestNanos(receivedNanos) > 0) {
       lowerNanos = timeNanos;
       lowerLocalNanos = receivedNanos;

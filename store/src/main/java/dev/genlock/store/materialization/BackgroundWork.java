@@ -2,6 +2,20 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.store.materialization.backfill.Backfill;
+import dev.genlock.store.materialization.backfill.ColumnRemoval;
+import dev.genlock.store.materialization.backfill.ColumnTask;
+import dev.genlock.store.materialization.dataversion.TableReconciler;
+import dev.genlock.store.materialization.dataversion.VersionMerge;
+import dev.genlock.store.materialization.generation.GenerationIndex;
+import dev.genlock.store.materialization.generation.IndexedSource;
+import dev.genlock.store.materialization.retention.Sweeper;
+import dev.genlock.store.materialization.row.WorkBudget;
+import dev.genlock.store.materialization.write.BackfillPacer;
+import dev.genlock.store.materialization.write.BackgroundTask;
+import dev.genlock.store.materialization.write.NodeContext;
+import dev.genlock.store.materialization.write.ShardContext;
+import dev.genlock.store.materialization.write.ShardRole;
 import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.ShardView;
@@ -180,7 +194,7 @@ final class BackgroundWork {
       // Few of the scanned rows enter the entry, so a longer round may scan more of them.
       WorkBudget budget = createBudget(node.entryScale * pageBytes, maxNanos);
       sweeper.addRemovals(pageBytes, budget, nowMicros);
-      byteCount += budget.getSpentBytes();
+      byteCount += budget.getUsedBytes();
     }
     return byteCount + runTasks(merges, node.mergePacer, pageBytes, maxNanos, nowMicros);
   }
@@ -196,14 +210,14 @@ final class BackgroundWork {
       return 0;
     }
     WorkBudget budget = createBudget(pageBytes, maxNanos);
-    while (task != null && !budget.isSpent() && pacer.tryBeginPage(node.loop.getNanoTime())) {
+    while (task != null && !budget.isExhausted() && pacer.tryBeginPage(node.loop.getNanoTime())) {
       task.runStep(pageBytes, budget, nowMicros);
       long nowNanos = node.loop.getNanoTime();
       pacer.endPage(nowNanos);
       budget.checkTime(nowNanos);
       task = findReadyTask(tasks);
     }
-    return budget.getSpentBytes();
+    return budget.getUsedBytes();
   }
 
   private WorkBudget createBudget(int pageBytes, long maxNanos) {
@@ -211,7 +225,10 @@ final class BackgroundWork {
         BackgroundTask.MAX_PAGES_PER_ENTRY * pageBytes, node.loop.getNanoTime() + maxNanos);
   }
 
-  /** Cheap tasks thus run one after the other, and costly ones beside them on their workers. */
+  /**
+   * Returns the first of {@code tasks} that is ready, or null. Tasks on the shard loop therefore
+   * run sequentially, while tasks that wait for a worker thread overlap with them.
+   */
   private static @Nullable BackgroundTask findReadyTask(List<? extends BackgroundTask> tasks) {
     for (BackgroundTask task : tasks) {
       if (task.isReady()) {

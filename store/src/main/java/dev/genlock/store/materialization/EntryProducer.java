@@ -1,6 +1,14 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.store.materialization.dataversion.MissedMerge;
+import dev.genlock.store.materialization.dataversion.TableReconciler;
+import dev.genlock.store.materialization.row.WorkBudget;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.materialization.write.BackgroundTask;
+import dev.genlock.store.materialization.write.NodeContext;
+import dev.genlock.store.materialization.write.ShardContext;
+import dev.genlock.store.materialization.write.ShardRole;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -18,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * commit before the next one is produced.
  */
 final class EntryProducer {
-  /** The time that one kind of work may take for one entry. */
-  static final long MAX_STEP_NANOS = 16_000_000;
 
   final WaitingWrites waiting;
   final BackgroundWork background;
@@ -78,7 +84,7 @@ final class EntryProducer {
   }
 
   /**
-   * Fills the node's {@link EntryBuilder}, and returns the bytes of source rows that it processed.
+   * Fills the node's {@code EntryBuilder}, and returns the bytes of source rows that it processed.
    */
   int produceEntry(BatchLimits limits, ShardRole role, long clusterTimeMicros) {
     node.entry.begin();
@@ -102,14 +108,15 @@ final class EntryProducer {
     return backgroundBytes + writeBytes;
   }
 
-  /** Returns the bytes of the last entry's writes that it lacks, such as those of repeated rows. */
+  /** Returns the size of the write rows that the last entry omitted, such as duplicate rows. */
   int getOmittedWriteBytes() {
     return omittedWriteBytes;
   }
 
   /**
-   * Returns whether the produced entry must be replicated. An empty one must if it acknowledges a
-   * write: only its commit proves that no newer primary has changed the rows that supersede it.
+   * Returns true if {@code content} must be replicated. An empty entry must be if it acknowledges a
+   * write, because only its commit proves that no newer primary has changed the rows that supersede
+   * the write.
    */
   boolean needsCommit(LogEntry.Content content) {
     return !content.isEmpty() || !appended.isEmpty();
@@ -165,7 +172,7 @@ final class EntryProducer {
   private int addBackgroundRows(BatchLimits limits, long nowMicros) {
     completesBackfill |= background.addCompletions();
     return node.allowsLargeEntries()
-        ? background.addRows(limits.backfillBytes(), MAX_STEP_NANOS, nowMicros)
+        ? background.addRows(limits.backfillBytes(), WorkBudget.MAX_STEP_NANOS, nowMicros)
         : 0;
   }
 

@@ -3,6 +3,7 @@ package dev.genlock.store.materialization;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.events.EventTable;
 import dev.genlock.store.events.SummaryMaintainer;
+import dev.genlock.store.materialization.generation.GenerationIndex;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;

@@ -6,6 +6,8 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.NodeSession;
+import dev.genlock.store.materialization.reshard.ExportBacklog;
+import dev.genlock.store.materialization.reshard.ShardExporter;
 import dev.genlock.store.replication.DelayTimes;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;

@@ -2,6 +2,11 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.store.materialization.row.WorkBudget;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.materialization.write.BackgroundTask;
+import dev.genlock.store.materialization.write.ShardContext;
+import dev.genlock.store.materialization.write.WriteQueue;
 import dev.genlock.store.state.BatchLimits;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,16 +106,16 @@ final class WaitingWrites {
     WorkBudget budget =
         new WorkBudget(
             getEntryBytes(limits, isLoad),
-            nowNanos + (isLoad ? 1 : shard.node().entryScale) * EntryProducer.MAX_STEP_NANOS);
+            nowNanos + (isLoad ? 1 : shard.node().entryScale) * WorkBudget.MAX_STEP_NANOS);
     for (QueueKey key : keys) {
-      if (budget.isSpent()) {
+      if (budget.isExhausted()) {
         break;
       }
       WriteQueue queue = Objects.requireNonNull(queues.remove(key));
       queue.failWritesBefore(
           nowNanos - TimeUnit.SECONDS.toNanos(MAX_WAIT_SECONDS), this::createTimeout);
       while (queue.isReady()
-          && !budget.isSpent()
+          && !budget.isExhausted()
           && (shard.node().allowsLargeEntries()
               || (key.costlySourceId == 0
                   && queue.getFirstWriteBytes() <= MAX_SMALL_WRITE_BYTES))) {
@@ -123,7 +128,7 @@ final class WaitingWrites {
         queues.put(key, queue);
       }
     }
-    return budget.getSpentBytes();
+    return budget.getUsedBytes();
   }
 
   void failAll(GenlockException failure) {

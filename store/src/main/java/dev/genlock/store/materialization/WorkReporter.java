@@ -9,9 +9,14 @@ import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.profile.VersionProfile;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.WorkKind;
 import dev.genlock.store.lease.NodeSession;
+import dev.genlock.store.materialization.dataversion.VersionMerge;
+import dev.genlock.store.materialization.generation.GenerationIndex;
+import dev.genlock.store.materialization.generation.IndexedSource;
+import dev.genlock.store.materialization.write.NodeContext;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardState;
@@ -116,7 +121,15 @@ final class WorkReporter {
       long rowCount = table == null ? 0 : table.getRows().getRowCount();
       addReadiness(
           new NodeMessage.DataVersionReady(
-              writer.getShardId(), version.tableId(), version.stateEpoch(), rowCount, 0, 0, 0, 0),
+              writer.getShardId(),
+              version.tableId(),
+              version.stateEpoch(),
+              rowCount,
+              0,
+              0,
+              0,
+              0,
+              VersionProfile.EMPTY),
           reports);
     }
   }

@@ -71,9 +71,9 @@ final class FreshRowScan {
   }
 
   /**
-   * Returns the binomial variance of the sum of both estimates if the scan ended early, else 0. It
-   * counts one more row of each kind, because a sample without one does not prove that there is
-   * none.
+   * Returns the binomial variance of the sum of both estimates, or 0 if the scan is {@code
+   * complete}. It adds one fresh and one stale row to the counts, because a sample without either
+   * kind does not prove that the table has none.
    */
   double computeTruncationVariance() {
     double staleFraction = (scannedRowCount - freshRowCount + 1.0) / (scannedRowCount + 2);

@@ -218,7 +218,10 @@ final class PairComparison {
     }
   }
 
-  /** The current row counts too, because the queued one may have been erased or corrected. */
+  /**
+   * Returns true if the target generation misses both the queued row of {@code entry} and the other
+   * generation's current row. The queued row may have been erased or corrected since.
+   */
   private boolean isStillMissed(Entry entry) {
     ShardState shard = ledShards.get(entry.shardSequence);
     if (shard == null) {

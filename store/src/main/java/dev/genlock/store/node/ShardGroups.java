@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardGroups {
   /**
-   * The messages that may wait for one loop. Later ones are dropped, and their senders repeat them.
+   * The limit on the queued messages of one loop. Messages above it are dropped, and their senders
+   * retransmit them.
    */
   private static final long MAX_INBOX_BYTES = 32 << 20;
 

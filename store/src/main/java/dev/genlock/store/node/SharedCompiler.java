@@ -2,7 +2,7 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.materialization.generation.TransformCompiler;
 import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;

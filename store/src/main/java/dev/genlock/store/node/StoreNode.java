@@ -22,9 +22,9 @@ import dev.genlock.store.lease.BackfillReportQueue;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.lease.SessionMirror;
-import dev.genlock.store.materialization.NodeMemory;
-import dev.genlock.store.materialization.TransformCompiler;
-import dev.genlock.store.materialization.WorkerPool;
+import dev.genlock.store.materialization.generation.TransformCompiler;
+import dev.genlock.store.materialization.write.NodeMemory;
+import dev.genlock.store.materialization.write.WorkerPool;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
@@ -196,6 +196,19 @@ public final class StoreNode {
   /** Thread-safe. */
   public boolean isWarmingUp() {
     return isWarmingUp;
+  }
+
+  /**
+   * Returns whether this process has caught up in every shard of which it is a voter. Thread-safe.
+   */
+  public boolean hasAllReplicas() {
+    Roster.Reader self = session.getSelf();
+    return getImage().rosters().values().stream()
+        .filter(roster -> roster.findVoter(self.nodeId()) != null)
+        .allMatch(
+            roster ->
+                roster.durable().contains(self.nodeId())
+                    && roster.hasReader(self.nodeId(), self.incarnation()));
   }
 
   /** Returns the memory of all tables. Thread-safe. */

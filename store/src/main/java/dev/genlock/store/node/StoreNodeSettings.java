@@ -1,6 +1,7 @@
 package dev.genlock.store.node;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.store.replication.VisibilitySettings;
 import dev.genlock.store.round.FrameBudget;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param peerAddress where other store nodes reach it
  * @param memoryLimitBytes the size of the tables at which the node refuses writes
  */
+@Copyable
 public record StoreNodeSettings(
     String nodeId,
     String zone,
@@ -24,7 +26,8 @@ public record StoreNodeSettings(
     BatchLimits batchLimits,
     FrameBudget frameBudget,
     VisibilitySettings visibility,
-    NodeCapabilities capabilities) {
+    NodeCapabilities capabilities)
+    implements StoreNodeSettingsBuilder.With {
 
   /** Uses the initial frame budget and the capabilities of this process. */
   public StoreNodeSettings(

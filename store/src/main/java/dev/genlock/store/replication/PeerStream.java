@@ -401,7 +401,10 @@ final class PeerStream {
     }
   }
 
-  /** Only the last entry of a read can exceed its limit. */
+  /**
+   * Returns true if {@code lastEntry} exceeds the message limit of copies. No earlier entry of a
+   * read can exceed it.
+   */
   private boolean needsFragments(LogEntry lastEntry) {
     int byteCount = lastEntry.getBytes().length;
     return context.links.getCopyBudget().limitMessageBytes(byteCount) < byteCount;

@@ -120,7 +120,10 @@ final class ShardCheckpoints {
     }
   }
 
-  /** Makes the files durable, then the checkpoint, and then releases the previous one's files. */
+  /**
+   * Syncs the row files and then the checkpoint, releases the files of the previous checkpoint, and
+   * runs {@code onDurable}.
+   */
   void finishCheckpoint(Runnable onDurable) {
     Pending current = Objects.requireNonNull(pending);
     writeChunks(() -> {});

@@ -294,13 +294,13 @@ public final class ShardReplica {
       advanceTerm(newRoster.term(), newRoster.primary(), findPrimaryProcess(newRoster));
     }
     Roster.Reader self = context.session.getSelf();
-    boolean isAppointed =
+    boolean isNamedPrimary =
         role instanceof Follower
             && newRoster.term() == term
             && newRoster.primary().equals(self.nodeId());
-    if (isAppointed && newRoster.recovering()) {
+    if (isNamedPrimary && newRoster.recovering()) {
       role = new ColdRecovery(newRoster, context, createLogReply());
-    } else if (isAppointed && newRoster.readers().contains(self)) {
+    } else if (isNamedPrimary && newRoster.readers().contains(self)) {
       Primary primary = new Primary(this, newRoster, context);
       role = primary;
       primary.start();
@@ -338,7 +338,7 @@ public final class ShardReplica {
 
   void tick(Set<String> suspects) {
     readBarrier.tick();
-    // A recovery must not end before its survivor is on disk.
+    // A recovery must not end before the state of the recovery replica is on disk.
     if (!log.needsFirstCheckpoint()) {
       role.tick(suspects);
     }

@@ -49,9 +49,10 @@ public final class SilenceDetector {
   }
 
   /**
-   * Ends a tick. A node that is marked failed also probes the peers that it would rejoin, and those
-   * that it has found silent, with which it could share a shard again. A live one with a silent
-   * peer probes others, so that the registry can tell which of the two is cut off.
+   * Ends a tick, and selects the peers to probe. If {@code image} marks {@code selfId} as failed,
+   * these are the peers that it would rejoin and its silent peers, with which it could share a
+   * shard again. If {@code selfId} is live and has a silent peer, it probes further peers, so that
+   * the registry can determine which of the two nodes is partitioned.
    */
   public void tick(ClusterImage image, String selfId) {
     isFailed = image.nodes().containsKey(selfId) && !image.isLive(selfId);

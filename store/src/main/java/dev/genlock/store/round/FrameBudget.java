@@ -44,9 +44,9 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
       return SMALLEST;
     }
     double frameNanos = PACKETS_PER_FRAME * (OWN_PACKET_NANOS + Math.max(0, packetNanos));
-    double affordableCount = PACKET_CPU_SHARE * processorCount * 1e9 / frameNanos;
-    int multiple = (int) Math.max(1, affordableCount / SMALLEST.framesPerSecond);
-    return affordableCount >= LARGEST.framesPerSecond
+    double allowedCount = PACKET_CPU_SHARE * processorCount * 1e9 / frameNanos;
+    int multiple = (int) Math.max(1, allowedCount / SMALLEST.framesPerSecond);
+    return allowedCount >= LARGEST.framesPerSecond
         ? LARGEST
         : create(SMALLEST.framesPerSecond * Integer.highestOneBit(multiple));
   }

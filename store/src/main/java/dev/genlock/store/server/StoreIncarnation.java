@@ -33,6 +33,9 @@ final class StoreIncarnation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreIncarnation.class);
   private static final long DEPARTURE_TIMEOUT_MILLIS = 500;
 
+  /** The history node polls every 0.1 s, but may be restarting too. */
+  private static final long LOG_DRAIN_TIMEOUT_SECONDS = 8;
+
   private final NettyNetwork network;
   private final EventLoop loop;
   private final List<TableMemory> memories = new ArrayList<>(List.of(new TableMemory()));
@@ -187,6 +190,11 @@ final class StoreIncarnation implements AutoCloseable {
     return current != null && !current.isWarmingUp() && getLeaseRemainingNanos() > 0;
   }
 
+  boolean hasAllReplicas() {
+    StoreNode current = node;
+    return current != null && isReady() && current.hasAllReplicas();
+  }
+
   long getLeaseRemainingNanos() {
     StoreNode current = node;
     return current == null
@@ -219,6 +227,19 @@ final class StoreIncarnation implements AutoCloseable {
     return storage == null || archives.isEmpty()
         ? 0
         : storage.getUsedBytes() + archives.getFirst().measureFiles();
+  }
+
+  /**
+   * Returns whether the history node collected the queued logged reads in time. Serving continues.
+   */
+  boolean drainLoggedReads() {
+    StoreNode current = node;
+    return current == null
+        || CompletableFuture.supplyAsync(
+                current.getClientService()::drainLoggedReads, loop::execute)
+            .thenCompose(drained -> drained.thenApply(_ -> true))
+            .completeOnTimeout(false, LOG_DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
   }
 
   /** Tells the registry why the node stops, and waits briefly until it has left its shards. */

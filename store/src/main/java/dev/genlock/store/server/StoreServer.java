@@ -64,6 +64,12 @@ public final class StoreServer implements AutoCloseable {
     return current != null && current.isReady();
   }
 
+  /** Returns whether the node is ready, and so far caught up that another node may stop. */
+  public boolean hasAllReplicas() {
+    StoreIncarnation current = incarnation;
+    return current != null && current.hasAllReplicas();
+  }
+
   /** Completes when the server has stopped, exceptionally if it failed. */
   public CompletableFuture<@Nullable Void> getTermination() {
     return supervisor.getTermination();
@@ -99,6 +105,9 @@ public final class StoreServer implements AutoCloseable {
       hasStarted = true;
       supervisor.awaitUnlessClosed(current.getFailure());
       Throwable failure = current.getFailure().getNow(null);
+      if (failure == null && !current.drainLoggedReads()) {
+        LOG.warn("stopping with logged reads that no history node has collected");
+      }
       current.announceStop(
           failure == null ? "the process was stopped" : String.valueOf(failure.getMessage()));
       if (failure != null) {

@@ -4,8 +4,8 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.materialization.TransformCompiler;
-import dev.genlock.store.materialization.WorkerPool;
+import dev.genlock.store.materialization.generation.TransformCompiler;
+import dev.genlock.store.materialization.write.WorkerPool;
 import dev.genlock.transform.ViewTransform;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -78,7 +78,11 @@ final class WorkerThreads implements TransformCompiler, AutoCloseable {
         });
   }
 
-  /** The first image's views compile on every processor, because the node serves nothing yet. */
+  /**
+   * Runs {@code onDone} on the loop, and shrinks the compiler pool to one thread once {@code
+   * compilingCount} is 0. Only the first image's views compile on all processors, because the node
+   * serves no reads yet.
+   */
   private void finishCompilation(Runnable onDone) {
     loop.execute(
         () -> {

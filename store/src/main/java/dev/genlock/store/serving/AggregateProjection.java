@@ -91,7 +91,7 @@ final class AggregateProjection {
             shard.getLargeKeys(),
             watermark,
             readMicros);
-    if (reader == null && reads.lacksSummary()) {
+    if (reader == null && reads.isSummaryMissing()) {
       refusalsByLookup.put(lookup, describeLargeKey(getView(selection), request, lookup));
     }
     return reader;

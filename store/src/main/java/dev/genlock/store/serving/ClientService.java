@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -94,6 +95,13 @@ public final class ClientService {
   /** Thread-safe. */
   public ServingView getView() {
     return view;
+  }
+
+  /**
+   * Accepts no further logged reads. Completes when the history node has collected the queued ones.
+   */
+  public CompletableFuture<Void> drainLoggedReads() {
+    return historyFeed.drainQueue();
   }
 
   /** Gives the service of a {@link JitWarmup}, which has no lease, something to answer. */

@@ -1,5 +1,7 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.NodeInfo;
@@ -10,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the history node's requests that concern no shard, and queues the reads that clients log
@@ -24,12 +28,34 @@ final class HistoryFeed {
   /** By position. The oldest are dropped while the history node is absent or slow. */
   private final TreeMap<Long, ClientRequest.RouteLog> queue = new TreeMap<>();
 
+  /**
+   * Non-null once the node stops. Completes when the history node has collected the whole queue.
+   */
+  private @Nullable CompletableFuture<Void> drained;
+
   private long queuedBytes;
   private long lastPosition;
   private long sentPosition;
+  private long collectedPosition;
   private long droppedVectorCount;
 
+  /** Refuses further reads, so that clients send them to another node. */
+  CompletableFuture<Void> drainQueue() {
+    drained = new CompletableFuture<>();
+    completeDrainIfCollected();
+    return drained;
+  }
+
+  private void completeDrainIfCollected() {
+    if (drained != null && queue.higherKey(collectedPosition) == null) {
+      drained.complete(null);
+    }
+  }
+
   void addReads(NodeSession session, ClientRequest.LogReads request) {
+    if (drained != null) {
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "the store node is stopping");
+    }
     droppedVectorCount += Math.clamp(request.droppedVectorCount(), 0, Integer.MAX_VALUE);
     lastPosition = Math.max(lastPosition, session.getClusterTimeMicros());
     for (ClientRequest.RouteLog route : request.routes()) {
@@ -53,6 +79,8 @@ final class HistoryFeed {
     while (!queue.isEmpty() && queue.firstKey() <= request.savedPosition()) {
       removeOldest();
     }
+    collectedPosition = request.afterPosition();
+    completeDrainIfCollected();
     lastPosition =
         Math.max(lastPosition, Math.max(request.afterPosition(), session.getClusterTimeMicros()));
     sentPosition = lastPosition;

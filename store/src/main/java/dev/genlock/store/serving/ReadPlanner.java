@@ -152,7 +152,10 @@ final class ReadPlanner {
     return view.findRoute(LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_ROUTE_OFFSET));
   }
 
-  /** The first two stages for a batch of one request, which waits for all of its rows. */
+  /**
+   * Plans {@code request} as a batch of one and prefetches its tables. The request waits for its
+   * pending rows instead of skipping them.
+   */
   Plan addWaitingRequest(
       ServingView view, Principal principal, ReadExecutor.ReplySink sink, byte[] request) {
     Plan plan = addRequest(view, principal, sink, request, 0, request.length);
@@ -254,14 +257,14 @@ final class ReadPlanner {
       }
       lookup += viewEnds[key] - viewStarts[key];
     }
-    boolean lacksView = false;
+    boolean isViewMissing = false;
     lookups.setLoadsDataVersions(hasAggregates || listsDataVersions[requestIndex]);
     for (int i = firstLookup; i < lookup; i++) {
       int key = keyIndexes[i];
       int view = viewIndexes[i];
       TableDirectory tables = shardStates[key].getCompleteViews();
       if (!lookups.setLookup(i, tables, viewIds[view], backfillEpochs[view], hashes[key])) {
-        lacksView = true;
+        isViewMissing = true;
         blockedShards.add(shardStates[key]);
       } else if (skipped[i]) {
         lookups.clearLookup(i);
@@ -276,7 +279,7 @@ final class ReadPlanner {
     }
     ServingRoute route = Objects.requireNonNull(routes[requestIndex]);
     routes[requestIndex] = null;
-    return lacksView && route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.BLOCKED;
+    return isViewMissing && route.isWithdrawn() ? Plan.ROUTE_UNKNOWN : Plan.BLOCKED;
   }
 
   /** Marks the pending rows of a key as skipped, and adds its shard if one blocks the request. */

@@ -206,7 +206,9 @@ final class RouteIndex {
     }
 
     /**
-     * Also removes expired routes: up to twice as many as it changes, which bounds their number.
+     * Publishes the pending route changes, and removes withdrawn routes whose lease has ended by
+     * {@code leaseNowNanos}. It removes up to two per change, which bounds the number of withdrawn
+     * routes.
      */
     void commitChanges(long leaseNowNanos) {
       if (changes.isEmpty()) {

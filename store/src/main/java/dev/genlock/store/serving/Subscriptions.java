@@ -332,15 +332,6 @@ final class Subscriptions {
   private static ClientReply.Update withRoutes(
       ClientReply.Update topology, List<RouteState> routes) {
     boolean fits = routes.stream().mapToLong(RouteStates::computeWeight).sum() <= MAX_UPDATE_WEIGHT;
-    return new ClientReply.Update(
-        topology.clusterId(),
-        topology.fromEpoch(),
-        topology.epoch(),
-        topology.nodes(),
-        topology.keyspaces(),
-        topology.shards(),
-        topology.caches(),
-        fits ? routes : List.of(),
-        !fits);
+    return topology.with().routes(fits ? routes : List.of()).routesOmitted(!fits).build();
   }
 }

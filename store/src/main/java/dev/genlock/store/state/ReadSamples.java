@@ -13,7 +13,7 @@ public final class ReadSamples {
   /** The count of conflicts covers about this many samples, so that chance does not decide. */
   private static final double WINDOW_SAMPLE_COUNT = 128;
 
-  /** It also covers at most about this many entries, so that it ends when reads are rare. */
+  /** The approximate number of entries after which a window ends, even if it has few reads. */
   private static final double WINDOW_ENTRY_COUNT = 256;
 
   /** A client sends only this part of its keys to primaries; beyond it, readers ask them. */

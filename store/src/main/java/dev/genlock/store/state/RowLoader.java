@@ -90,7 +90,10 @@ final class RowLoader {
     return rowCount;
   }
 
-  /** No read uses a staged table, or one whose file is being loaded. */
+  /**
+   * Writes or removes {@code row} in {@code table}, with deferred publication. {@code table} must
+   * have no readers, like a staged table or one whose file is being loaded.
+   */
   private static void putUnreadRow(SourceTable table, RowBlockReader row) {
     byte[] bytes = row.getBuffer();
     long hash = row.computeEntityKeyHash();

@@ -43,7 +43,10 @@ public final class SnapshotLoader {
     }
   }
 
-  /** A scan returns all rows of one table id in succession. */
+  /**
+   * Loads {@code rowCount} rows of {@code tableId}. A scan returns the rows of each table
+   * consecutively, so a different {@code tableId} ends the current file.
+   */
   private void addRun(int tableId, byte[] rows, int rowCount, boolean mayContinue) {
     if (tableId != fileTableId) {
       finishFile();

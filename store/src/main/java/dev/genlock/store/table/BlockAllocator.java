@@ -79,8 +79,9 @@ final class BlockAllocator {
   }
 
   /**
-   * Takes a page that another thread has been faulting in, because one fault can stall a writer for
-   * milliseconds. A small process prepares nothing, and a large one up to 64 MiB.
+   * Returns a page that {@code pageFaultThread} has populated, if there is one, because a page
+   * fault can stall a writer for milliseconds. The prepared pages are limited to a quarter of the
+   * used pages and to {@link #MAX_PREPARED_PAGE_COUNT}.
    */
   private long takePreparedPage() {
     long usedPageCount = nextPageOffset / PAGE_SIZE - releasedPages.size();

@@ -326,7 +326,10 @@ final class SlotIndex {
         || markerCount > Math.max(1 << MIN_CAPACITY_BITS, getCapacity(segment) / 16);
   }
 
-  /** Replaces a full segment by one without markers, by a larger one, or by two. */
+  /**
+   * Replaces the full {@code segment} by a copy without removal markers, by a larger segment, or by
+   * two segments.
+   */
   private void growSegment(long segment, int position) {
     if (segment == 0) {
       createFirstSegments();

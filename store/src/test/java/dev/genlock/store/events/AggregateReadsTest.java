@@ -34,10 +34,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class AggregateReadsTest {
   private static final long SECOND = 1_000_000;
   private static final List<ViewDefinition> VIEWS =
@@ -246,7 +248,7 @@ class AggregateReadsTest {
       putEvent(0, nowMicros, id, (double) (id == 7 ? 500 : id % 100), "t");
     }
     assertThat(readRow(reads, 0)).isNull();
-    assertThat(reads.lacksSummary()).isTrue();
+    assertThat(reads.isSummaryMissing()).isTrue();
 
     updateSummaries();
     assertThat(maintainer.isBuilding(selection.transform())).isTrue();

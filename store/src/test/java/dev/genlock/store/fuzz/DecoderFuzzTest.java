@@ -10,8 +10,10 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class DecoderFuzzTest {
   private static final int MUTATION_COUNT = 4000;
 

@@ -119,7 +119,7 @@ class CorrectionTest {
     shard.addErasure(1, 900_000_000, true);
     shard.runUntilIdle();
 
-    shard.addSurveyedErasure(1);
+    shard.addErasureAfterStoredRows(1);
     shard.runUntilIdle();
 
     assertThat(ShardFixture.listRows(shard.state)).isEmpty();
@@ -173,8 +173,7 @@ class CorrectionTest {
     shard.sweepExpiredRows();
     assertThat(ShardFixture.listRows(shard.state)).isEmpty();
     shard.changeSource(
-        source ->
-            source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(1_100_000_000));
+        source -> source.withDefinition(ShardFixture.SOURCE).withRowsExpiredBefore(1_100_000_000));
 
     assertThat(shard.send(correction).supersededRows.cardinality()).isOne();
     assertThat(shard.read(1)).isNull();

@@ -11,6 +11,8 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.materialization.write.ShardRole;
 import dev.genlock.store.state.PendingKeys;
 import java.util.List;
 import java.util.Set;

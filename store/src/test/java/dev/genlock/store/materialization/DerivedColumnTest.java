@@ -11,6 +11,7 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.materialization.row.Write;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.PendingKeys;

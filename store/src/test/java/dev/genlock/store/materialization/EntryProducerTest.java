@@ -14,6 +14,8 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.materialization.row.EntryBuilder;
+import dev.genlock.store.materialization.row.Write;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.LogEntry;

@@ -7,6 +7,7 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.materialization.row.Write;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;

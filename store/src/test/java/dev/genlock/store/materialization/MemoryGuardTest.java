@@ -12,6 +12,8 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.materialization.write.MemoryGuard;
 import dev.genlock.store.table.RowTable;
 import java.time.Instant;
 import java.util.Map;

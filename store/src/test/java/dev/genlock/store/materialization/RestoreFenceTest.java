@@ -3,6 +3,7 @@ package dev.genlock.store.materialization;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.store.materialization.row.Write;
 import org.junit.jupiter.api.Test;
 
 class RestoreFenceTest {

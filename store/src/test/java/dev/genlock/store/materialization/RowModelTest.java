@@ -7,11 +7,13 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.materialization.row.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * often dated in the future. Whatever a merge has copied so far, the served row must be the
  * model's.
  */
+@Tag("slow")
 class RowModelTest {
   private static final int SEED_COUNT = Integer.getInteger("genlock.rowModelSeeds", 300);
   private static final int STEP_COUNT = 60;
@@ -194,7 +197,7 @@ class RowModelTest {
       steps.add(shard.nowSeconds + ": erase");
       erasedSeconds = Math.max(shard.nowSeconds, shard.state.getLatestRowMicros() / 1_000_000);
       assertThat(writtenTimes).allMatch(time -> time <= erasedSeconds);
-      shard.addSurveyedErasure(KEY);
+      shard.addErasureAfterStoredRows(KEY);
       shard.runUntilIdle();
       shard.nowSeconds = erasedSeconds + 1;
       written = null;

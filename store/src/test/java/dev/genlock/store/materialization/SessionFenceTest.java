@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.materialization.row.Write;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

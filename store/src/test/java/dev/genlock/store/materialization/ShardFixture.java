@@ -34,6 +34,14 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.materialization.dataversion.VersionMerge;
+import dev.genlock.store.materialization.generation.GenerationIndex;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.materialization.write.MemoryGuard;
+import dev.genlock.store.materialization.write.NodeContext;
+import dev.genlock.store.materialization.write.ShardContext;
+import dev.genlock.store.materialization.write.ShardRole;
+import dev.genlock.store.materialization.write.WorkerPool;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -68,11 +76,11 @@ import org.jspecify.annotations.Nullable;
  * One shard whose entries commit at once, with a cache that follows it. Times are seconds, and each
  * source has a float64 column {@code x}.
  */
-final class ShardFixture implements AutoCloseable {
+public final class ShardFixture implements AutoCloseable {
   static final int SOURCE_ID = 1;
   static final int VIEW_ID = 2;
   static final int STORED_VIEW_ID = 9;
-  static final SourceDefinition SOURCE = createSource(null, "x");
+  public static final SourceDefinition SOURCE = createSource(null, "x");
 
   private static final int KEYSPACE_ID = 1;
   private static final byte[] HASH_KEY = new byte[ErasureHasher.HASH_KEY_LENGTH];
@@ -283,7 +291,7 @@ final class ShardFixture implements AutoCloseable {
   }
 
   /** Adds an erasure that is dated as the registry's survey dates it. */
-  void addSurveyedErasure(long key) {
+  void addErasureAfterStoredRows(long key) {
     addErasure(key, Math.max(nowSeconds * 1_000_000, state.getLatestRowMicros()), true);
   }
 

@@ -10,6 +10,9 @@ import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.materialization.dataversion.VersionMerge;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.materialization.write.ShardRole;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
@@ -92,7 +95,7 @@ class SweeperTest {
     assertThat(shard.read(2)).isEqualTo(2.0);
 
     shard.changeSource(
-        source -> source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(900_000_000));
+        source -> source.withDefinition(ShardFixture.SOURCE).withRowsExpiredBefore(900_000_000));
     shard.hasLease = true;
     shard.seal();
     assertThat(shard.read(1)).isEqualTo(1.0);
@@ -118,8 +121,7 @@ class SweeperTest {
     assertThat(shard.read(1)).isNull();
 
     shard.changeSource(
-        source ->
-            source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(1_000_000_000));
+        source -> source.withDefinition(ShardFixture.SOURCE).withRowsExpiredBefore(1_000_000_000));
     delayedJob.run();
     shard.runUntilIdle();
     shard.seal();
@@ -138,7 +140,7 @@ class SweeperTest {
     shard.changeSource(
         source ->
             isLengthened
-                ? source.withExpiredBeforeMicros(1_000_000_000)
+                ? source.withRowsExpiredBefore(1_000_000_000)
                 : source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
     shard.seal();
 
@@ -147,7 +149,7 @@ class SweeperTest {
 
   @Test
   void writesThatAnEarlierRetentionExpiredStayIgnored() {
-    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.changeSource(source -> source.withRowsExpiredBefore(900_000_000));
     assertThat(shard.push(new Row(1, 899, 1.0), new Row(2, 900, 2.0)).stream()).containsExactly(0);
     shard.replace(900, new Row(1, 899, 1.0));
     assertThat(shard.read(1)).isEqualTo(1.0);
@@ -168,7 +170,7 @@ class SweeperTest {
   void rollbackSkipsTheWrittenRowsThatAnEarlierRetentionExpired() {
     shard.push(new Row(1, 899, 1.0), new Row(2, 900, 2.0));
     shard.replace(950);
-    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.changeSource(source -> source.withRowsExpiredBefore(900_000_000));
     shard.rollBack(0);
     assertThat(shard.read(1)).isNull();
     assertThat(shard.read(2)).isEqualTo(2.0);
@@ -183,7 +185,7 @@ class SweeperTest {
         source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
     shard.sweepExpiredRows();
     shard.changeSource(
-        source -> source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(900_000_000));
+        source -> source.withDefinition(ShardFixture.SOURCE).withRowsExpiredBefore(900_000_000));
 
     shard.rollBack(1);
     assertThat(shard.read(1)).isNull();
@@ -191,7 +193,7 @@ class SweeperTest {
 
   @Test
   void rollbackRestoresOldRowsThatWereLoadedAfterTheRetentionEnded() {
-    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.changeSource(source -> source.withRowsExpiredBefore(900_000_000));
     shard.replace(800, new Row(1, 800, 1.0));
     shard.replace(950);
 
@@ -231,7 +233,7 @@ class SweeperTest {
   @Test
   void olderSnapshotRecoversNoWriteThatAnEarlierRetentionExpired() {
     shard.push(new Row(1, 800, 1.0));
-    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.changeSource(source -> source.withRowsExpiredBefore(900_000_000));
     shard.replace(950);
     shard.replace(700);
     assertThat(shard.read(1)).isNull();
@@ -347,7 +349,7 @@ class SweeperTest {
 
   @Test
   void replayOfAnErasedFutureRowIsIgnored() {
-    eraseAndReplay(new Row(1, 1120, 1.0), () -> shard.addSurveyedErasure(1));
+    eraseAndReplay(new Row(1, 1120, 1.0), () -> shard.addErasureAfterStoredRows(1));
     assertThat(shard.read(1)).isNull();
   }
 
@@ -393,7 +395,7 @@ class SweeperTest {
   @Test
   void rollbackRestoresARowThatWasServedAfterTheRetentionWasLengthened() {
     shard.push(new Row(1, 800, 1.0));
-    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.changeSource(source -> source.withRowsExpiredBefore(900_000_000));
     shard.replace(950);
     shard.rollBack(0);
     assertThat(shard.read(1)).isEqualTo(1.0);
@@ -401,7 +403,7 @@ class SweeperTest {
 
   @Test
   void rollbackRestoresACorrectionBelowTheFloorOfAnEarlierRetention() {
-    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.changeSource(source -> source.withRowsExpiredBefore(900_000_000));
     shard.overwrite(new Row(1, 800, 1.0));
     shard.replace(950);
     shard.rollBack(0);

@@ -65,7 +65,7 @@ class ViewTableMigrationTest {
   }
 
   @Test
-  @ExpectedToFail("upgrade-refuses-stored-features")
+  @ExpectedToFail(value = "upgrade-refuses-stored-features", withExceptions = AssertionError.class)
   void storedFeatureIsReadableBeforeItsBackfill() {
     try (ShardFixture shard = new ShardFixture()) {
       shard.push(new Row(1, 10, 1.0));

@@ -64,7 +64,8 @@ final class DelayModel {
   /** The bounds of a visibility time on a voter's clock. */
   private record Stamp(long earliestNanos, long latestNanos, long suspendedNanos) {}
 
-  private record ClockId(Process voter, int incarnation, long suspendedNanos, long ownSuspended) {}
+  private record ClockId(
+      ModelProcess voter, int incarnation, long suspendedNanos, long ownSuspended) {}
 
   private record Waiting(Stamp stamp, ReferenceInterval clock, long closedNanos, boolean hasRow) {}
 
@@ -164,7 +165,7 @@ final class DelayModel {
   }
 
   /** A process, with a monotonic clock that stands still while the machine is suspended. */
-  private class Process {
+  private class ModelProcess {
     private final double rate = random.nextBoolean() ? 0.99 : 1.01;
     private long offsetNanos = drawNanos(1_000);
     long suspendedNanos;
@@ -345,7 +346,7 @@ final class DelayModel {
     }
   }
 
-  private final class Voter extends Process {
+  private final class Voter extends ModelProcess {
     final Shard shard;
 
     /** One for each applied entry. */
@@ -440,7 +441,7 @@ final class DelayModel {
     }
   }
 
-  private final class Replica extends Process {
+  private final class Replica extends ModelProcess {
     final Shard shard;
     final Map<ClockId, ReferenceInterval> clocks = new HashMap<>();
     final ArrayDeque<Waiting> waiting = new ArrayDeque<>();

@@ -5,11 +5,13 @@ import dev.genlock.core.row.RowTrailer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,8 @@ final class AsOfIndex {
   }
 
   private record Row(byte[] bytes, Layer layer, long fileIndex, RowPosition position) {
-    Row(byte[] bytes, int length, Layer layer, long fileIndex) {
-      this(bytes, layer, fileIndex, RowPosition.read(bytes, 0, length));
+    Row(byte[] bytes, Layer layer, long fileIndex) {
+      this(bytes, layer, fileIndex, RowPosition.read(bytes, 0, bytes.length));
     }
 
     long getOrderMicros() {
@@ -49,6 +51,13 @@ final class AsOfIndex {
   private final AtomicReferenceArray<@Nullable Row> writtenRows;
   private final AtomicReferenceArray<@Nullable Row> snapshotRows;
 
+  /**
+   * For each slot, at most the order time of its written row, so that most offers lose without
+   * reading that row. The last element belongs to no slot.
+   */
+  private final AtomicLongArray minWrittenOrderTimes;
+
+  /** Several threads call {@code getTimeMicros}. */
   AsOfIndex(int lookupCount, IntFunction<byte[]> getKey, IntToLongFunction getTimeMicros) {
     int[] keyIdByLookup = new int[lookupCount];
     keyIds = new KeyDictionary(lookupCount);
@@ -63,14 +72,18 @@ final class AsOfIndex {
     for (int lookup = 0; lookup < lookupCount; lookup++) {
       slotTimes[--firstSlotByKeyId[keyIdByLookup[lookup]]] = getTimeMicros.applyAsLong(lookup);
     }
-    for (int keyId = 0; keyId < keyIds.getKeys().size(); keyId++) {
-      Arrays.sort(slotTimes, firstSlotByKeyId[keyId], firstSlotByKeyId[keyId + 1]);
-    }
+    IntStream.range(0, keyIds.getKeys().size())
+        .parallel()
+        .forEach(id -> Arrays.sort(slotTimes, firstSlotByKeyId[id], firstSlotByKeyId[id + 1]));
     slotByLookup = new int[lookupCount];
-    Arrays.setAll(
+    Arrays.parallelSetAll(
         slotByLookup, lookup -> findSlot(keyIdByLookup[lookup], getTimeMicros.applyAsLong(lookup)));
     writtenRows = new AtomicReferenceArray<>(lookupCount);
     snapshotRows = new AtomicReferenceArray<>(lookupCount);
+    minWrittenOrderTimes = new AtomicLongArray(lookupCount + 1);
+    for (int slot = 0; slot < lookupCount; slot++) {
+      minWrittenOrderTimes.setPlain(slot, Long.MIN_VALUE);
+    }
   }
 
   /** Returns the key's first slot whose time is at least {@code micros}, or -1. */
@@ -88,30 +101,107 @@ final class AsOfIndex {
     return low < firstSlotByKeyId[keyId + 1] ? low : -1;
   }
 
-  /** Offers the first {@code length} bytes of {@code row}, and copies them if kept. Thread-safe. */
-  void offerRow(
-      byte[] key, long visibleFromMicros, Layer layer, long position, byte[] row, int length) {
-    AtomicReferenceArray<@Nullable Row> rows =
-        layer.equals(Layer.NONE) ? writtenRows : snapshotRows;
-    int keyId = keyIds.findId(key);
-    int slot = keyId == KeyDictionary.ABSENT ? -1 : findSlot(keyId, visibleFromMicros);
-    while (slot >= 0) {
-      Row current = rows.get(slot);
-      if (!isGreater(new Row(row, length, layer, position), current)
-          || rows.compareAndSet(
-              slot, current, new Row(Arrays.copyOf(row, length), length, layer, position))) {
-        return;
+  /**
+   * Collects offers of rows of one layer, and looks them up together. Each step of a lookup misses
+   * the CPU cache, and the misses of one step overlap if it runs for many rows. Several batches may
+   * be used at once, each by one thread.
+   */
+  final class OfferBatch {
+    private static final int MAX_ROW_COUNT = 256;
+    private static final int MAX_BYTE_COUNT = 64 << 10;
+
+    private final Layer layer;
+    private final byte[][] keys = new byte[MAX_ROW_COUNT][];
+    private final long[] visibleTimes = new long[MAX_ROW_COUNT];
+    private final long[] fileIndexes = new long[MAX_ROW_COUNT];
+    private final int[] rowOffsets = new int[MAX_ROW_COUNT + 1];
+    private final int[] slots = new int[MAX_ROW_COUNT];
+    private final int[] endSlots = new int[MAX_ROW_COUNT];
+    private final int[] rangeSizes = new int[MAX_ROW_COUNT];
+    private final long[] minOrderTimes = new long[MAX_ROW_COUNT];
+    private byte[] rowBytes = {};
+    private int rowCount;
+
+    OfferBatch(Layer layer) {
+      this.layer = layer;
+    }
+
+    /** Keeps {@code key}, and copies the first {@code length} bytes of {@code row}. */
+    void offerRow(byte[] key, long visibleFromMicros, long fileIndex, byte[] row, int length) {
+      int offset = rowOffsets[rowCount];
+      if (offset + length > rowBytes.length) {
+        rowBytes = Arrays.copyOf(rowBytes, 2 * (offset + length));
+      }
+      System.arraycopy(row, 0, rowBytes, offset, length);
+      keys[rowCount] = key;
+      visibleTimes[rowCount] = Math.max(layer.visibleFromMicros(), visibleFromMicros);
+      fileIndexes[rowCount] = fileIndex;
+      rowOffsets[++rowCount] = offset + length;
+      if (rowCount == MAX_ROW_COUNT || offset + length > MAX_BYTE_COUNT) {
+        flush();
+      }
+    }
+
+    /** Must be called after the last {@link #offerRow}. */
+    void flush() {
+      findSlots();
+      boolean isWritten = layer.equals(Layer.NONE);
+      for (int index = 0; index < rowCount; index++) {
+        minOrderTimes[index] =
+            isWritten ? minWrittenOrderTimes.getOpaque(slots[index]) : Long.MIN_VALUE;
+      }
+      for (int index = 0; index < rowCount; index++) {
+        int offset = rowOffsets[index];
+        int end = rowOffsets[index + 1];
+        if (slots[index] < endSlots[index]
+            && RowTrailer.getOrderMicros(rowBytes, offset, end - offset) >= minOrderTimes[index]) {
+          Row row = new Row(Arrays.copyOfRange(rowBytes, offset, end), layer, fileIndexes[index]);
+          Row kept =
+              (isWritten ? writtenRows : snapshotRows)
+                  .accumulateAndGet(slots[index], row, AsOfIndex::selectGreater);
+          if (isWritten) {
+            minWrittenOrderTimes.setOpaque(slots[index], kept.getOrderMicros());
+          }
+        }
+      }
+      rowCount = 0;
+    }
+
+    /** Like {@link #findSlot} for each row. A row that no slot sees gets its {@link #endSlots}. */
+    private void findSlots() {
+      keyIds.findIds(keys, rowCount, slots);
+      int maxRangeSize = 0;
+      for (int index = 0; index < rowCount; index++) {
+        int keyId = slots[index];
+        slots[index] = firstSlotByKeyId[Math.max(0, keyId)];
+        endSlots[index] = firstSlotByKeyId[keyId + 1];
+        rangeSizes[index] = endSlots[index] - slots[index];
+        maxRangeSize = Math.max(maxRangeSize, rangeSizes[index]);
+      }
+      for (; maxRangeSize > 0; maxRangeSize /= 2) {
+        for (int index = 0; index < rowCount; index++) {
+          int size = rangeSizes[index];
+          if (size > 0) {
+            // Arithmetic, because a mispredicted branch would discard the later rows' loads.
+            // The range of timestamps is too small for an overflow.
+            long difference = slotTimes[slots[index] + size / 2] - visibleTimes[index];
+            slots[index] += (int) (difference >> 63) & (size - size / 2);
+            rangeSizes[index] = size / 2;
+          }
+        }
       }
     }
   }
 
-  /** Like {@link #offerRow}, for every key. */
-  void offerRowToAllKeys(long visibleFromMicros, Layer layer, byte[] row, int length) {
-    keyIds.getKeys().forEach(key -> offerRow(key, visibleFromMicros, layer, 0, row, length));
+  /** Offers the first {@code length} bytes of {@code row} for every key. */
+  void offerRowToAllKeys(Layer layer, byte[] row, int length) {
+    OfferBatch batch = new OfferBatch(layer);
+    keyIds.getKeys().forEach(key -> batch.offerRow(key, Long.MIN_VALUE, 0, row, length));
+    batch.flush();
   }
 
   /**
-   * Must be called once, after the last {@link #offerRow}.
+   * Must be called once, after the last {@link OfferBatch#flush}.
    *
    * @param corrections in the order of their effect. The key and visibility time of each must be
    *     among the lookups.
@@ -164,6 +254,10 @@ final class AsOfIndex {
     if (row != null && isGreater(row, rows.get(slot))) {
       rows.setPlain(slot, row);
     }
+  }
+
+  private static Row selectGreater(@Nullable Row current, Row offered) {
+    return current == null || isGreater(offered, current) ? offered : current;
   }
 
   private static boolean isGreater(Row row, @Nullable Row other) {

@@ -203,10 +203,22 @@ final class EntityRows {
     };
   }
 
-  Selection writeTable(DuckDatabase database) throws SQLException {
+  /**
+   * Returns the columns of a table, which is complete once the task of {@code thread} has ended.
+   */
+  Selection startTable(DuckDatabase database, BackgroundThread thread) {
     List<ValueType> types = fields.stream().map(Field::type).toList();
     TableWriter.Schema schema = TableWriter.Schema.create(TABLE, types, types.size());
+    thread.startTask(() -> writeTable(database, schema));
     List<String> expressions = schema.listExpressions();
+    List<Selection.Column> columns = new ArrayList<>();
+    for (Field field : fields) {
+      columns.add(new Selection.Column(field.name(), expressions.get(columns.size())));
+    }
+    return new Selection(TABLE, columns);
+  }
+
+  private void writeTable(DuckDatabase database, TableWriter.Schema schema) {
     try (TableWriter writer = new TableWriter(database, schema)) {
       for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
         @Nullable Object[] values = rows.get(rowIndex).clone();
@@ -216,11 +228,8 @@ final class EntityRows {
         }
         writer.appendRow(values);
       }
+    } catch (SQLException e) {
+      throw DuckDatabase.createInternalError(e);
     }
-    List<Selection.Column> columns = new ArrayList<>();
-    for (Field field : fields) {
-      columns.add(new Selection.Column(field.name(), expressions.get(columns.size())));
-    }
-    return new Selection(TABLE, columns);
   }
 }

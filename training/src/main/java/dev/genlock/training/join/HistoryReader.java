@@ -11,6 +11,7 @@ import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.ingest.file.FileRows;
+import dev.genlock.ingest.file.RowConsumer;
 import dev.genlock.ingest.load.SourceFields;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Offers the history of one source generation to an {@link AsOfIndex}. */
 final class HistoryReader {
@@ -44,7 +46,9 @@ final class HistoryReader {
   CorrectionHistory readCorrections(List<String> patterns) {
     Queue<HistoryRow> corrections = new ConcurrentLinkedQueue<>();
     if (!patterns.isEmpty()) {
-      readRows(openRows(patterns), true, (row, length) -> corrections.add(copyRow(row, length)));
+      ObjIntConsumer<HistoryRow> addRow = (row, length) -> corrections.add(copyRow(row, length));
+      openRows(patterns)
+          .readInParallel(position -> new PartReader(position, true, addRow, () -> {}));
     }
     return new CorrectionHistory(corrections);
   }
@@ -52,19 +56,10 @@ final class HistoryReader {
   void readHistory(
       TrainingSetRequest.History history, CorrectionHistory corrections, AsOfIndex index) {
     if (!history.patterns().isEmpty()) {
-      readRows(
-          openRows(history.patterns()),
-          false,
-          (row, length) -> {
-            if (corrections.mayRevoke(row)) {
-              corrections.deferRow(copyRow(row, length));
-            } else {
-              offerRow(index, AsOfIndex.Layer.NONE, row, length);
-            }
-          });
-      corrections
-          .listUnrevokedRows()
-          .forEach(row -> offerRow(index, AsOfIndex.Layer.NONE, row, row.bytes().length));
+      offerRows(openRows(history.patterns()), index, AsOfIndex.Layer.NONE, corrections);
+      AsOfIndex.OfferBatch batch = index.new OfferBatch(AsOfIndex.Layer.NONE);
+      corrections.listUnrevokedRows().forEach(row -> offerRow(batch, row, row.bytes().length));
+      batch.flush();
     }
     for (int number = 0; number < history.snapshots().size(); number++) {
       readSnapshot(history.snapshots().get(number), 2 * number + 1, index);
@@ -119,12 +114,9 @@ final class HistoryReader {
     RowWriter writer = new RowWriter(layout);
     int length = writer.writeTombstone(Timestamps.MIN_MICROS, Timestamps.MIN_MICROS);
     index.offerRowToAllKeys(
-        visibleFromMicros,
-        new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence),
-        writer.getBuffer(),
-        length);
+        new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence), writer.getBuffer(), length);
     AsOfIndex.Layer layer = new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence + 1);
-    readRows(rows, false, (row, rowLength) -> offerRow(index, layer, row, rowLength));
+    offerRows(rows, index, layer, new CorrectionHistory(List.of()));
   }
 
   private FileRows openRows(List<String> patterns) {
@@ -133,40 +125,75 @@ final class HistoryReader {
     return files.openRows(database, fields.getFields(), options);
   }
 
-  private static void offerRow(AsOfIndex index, AsOfIndex.Layer layer, HistoryRow row, int length) {
-    index.offerRow(
-        row.key(),
-        Math.max(layer.visibleFromMicros(), row.getVisibleFromMicros()),
-        layer,
-        row.position(),
-        row.bytes(),
-        length);
+  /** Offers the rows that {@code corrections} cannot revoke, and defers the others to it. */
+  private void offerRows(
+      FileRows rows, AsOfIndex index, AsOfIndex.Layer layer, CorrectionHistory corrections) {
+    rows.readInParallel(
+        firstPosition -> {
+          AsOfIndex.OfferBatch batch = index.new OfferBatch(layer);
+          ObjIntConsumer<HistoryRow> addRow =
+              (row, length) -> {
+                if (corrections.mayRevoke(row)) {
+                  corrections.deferRow(copyRow(row, length));
+                } else {
+                  offerRow(batch, row, length);
+                }
+              };
+          return new PartReader(firstPosition, false, addRow, batch::flush);
+        });
+  }
+
+  private static void offerRow(AsOfIndex.OfferBatch batch, HistoryRow row, int length) {
+    batch.offerRow(row.key(), row.getVisibleFromMicros(), row.position(), row.bytes(), length);
   }
 
   private static HistoryRow copyRow(HistoryRow row, int length) {
     return new HistoryRow(row.key(), Arrays.copyOf(row.bytes(), length), row.position());
   }
 
-  /** Passes each row, in a reused buffer, and its length to {@code consumer} on several threads. */
-  private void readRows(
-      FileRows rows, boolean areCorrections, ObjIntConsumer<HistoryRow> consumer) {
-    rows.readInParallel(
-        firstPosition -> {
-          RowWriter writer = new RowWriter(layout);
-          long[] position = {firstPosition};
-          return values -> {
-            byte[] key = keyCodec.encodeParts(Arrays.copyOf(values, fields.getKeyCount()));
-            long eventMicros = fields.getEventTimeMicros(values);
-            if (areCorrections
-                && fields.getCreatedTimeMicros(values, Long.MIN_VALUE) == Long.MIN_VALUE) {
-              throw invalidArgument(
-                  "the correction has no created time, so the row that it replaced is unknown");
-            }
-            long createdMicros = fields.getCreatedTimeMicros(values, eventMicros);
-            int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
-            consumer.accept(new HistoryRow(key, writer.getBuffer(), position[0]++), length);
-            rowCount.increment();
-          };
-        });
+  /** Passes each row of one part of a file, in a reused buffer, and its length to a consumer. */
+  private final class PartReader implements RowConsumer {
+    private final RowWriter writer = new RowWriter(layout);
+    private final long firstPosition;
+    private final boolean areCorrections;
+    private final ObjIntConsumer<HistoryRow> consumer;
+    private final Runnable onFinish;
+    private long position;
+
+    PartReader(
+        long firstPosition,
+        boolean areCorrections,
+        ObjIntConsumer<HistoryRow> consumer,
+        Runnable onFinish) {
+      this.firstPosition = firstPosition;
+      this.areCorrections = areCorrections;
+      this.consumer = consumer;
+      this.onFinish = onFinish;
+      position = firstPosition;
+    }
+
+    @Override
+    public boolean acceptsCursor(int fieldIndex) {
+      return fields.isPlainColumn(fieldIndex);
+    }
+
+    @Override
+    public void acceptRow(@Nullable Object[] values) {
+      byte[] key = keyCodec.encodeParts(Arrays.copyOf(values, fields.getKeyCount()));
+      long eventMicros = fields.getEventTimeMicros(values);
+      if (areCorrections && fields.getCreatedTimeMicros(values, Long.MIN_VALUE) == Long.MIN_VALUE) {
+        throw invalidArgument(
+            "the correction has no created time, so the row that it replaced is unknown");
+      }
+      long createdMicros = fields.getCreatedTimeMicros(values, eventMicros);
+      int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
+      consumer.accept(new HistoryRow(key, writer.getBuffer(), position++), length);
+    }
+
+    @Override
+    public void finishPart() {
+      rowCount.add(position - firstPosition);
+      onFinish.run();
+    }
   }
 }

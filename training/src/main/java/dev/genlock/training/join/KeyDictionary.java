@@ -46,6 +46,26 @@ final class KeyDictionary {
     return idByBucket[findBucket(key, computeTag(key))];
   }
 
+  /** Sets the first {@code count} elements of {@code ids} to the {@link #findId} of each key. */
+  void findIds(byte[][] searchedKeys, int count, int[] ids) {
+    long[] tags = new long[count];
+    long[] firstTags = new long[count];
+    for (int index = 0; index < count; index++) {
+      tags[index] = computeTag(searchedKeys[index]);
+    }
+    // No branch depends on these loads, so their cache misses overlap.
+    for (int index = 0; index < count; index++) {
+      int bucket = computeFirstBucket(tags[index]);
+      ids[index] = idByBucket[bucket];
+      firstTags[index] = tagByBucket[bucket];
+    }
+    for (int index = 0; index < count; index++) {
+      if (firstTags[index] != tags[index] || !isTagExact(searchedKeys[index])) {
+        ids[index] = idByBucket[findBucket(searchedKeys[index], tags[index])];
+      }
+    }
+  }
+
   /** Returns the keys in the order of their ids. */
   List<byte[]> getKeys() {
     return keys;
@@ -57,11 +77,19 @@ final class KeyDictionary {
         : KeyHash.compute(key, 0, key.length);
   }
 
+  /** Comparing the bytes of {@code key} instead would cost two more cache misses. */
+  private boolean isTagExact(byte[] key) {
+    return hasOnlyEightByteKeys && key.length == Long.BYTES;
+  }
+
+  private int computeFirstBucket(long tag) {
+    return (int) Math.unsignedMultiplyHigh(KeyHash.computeInt64(tag), idByBucket.length);
+  }
+
   /** Returns the bucket that holds {@code key}, or the empty one in which it belongs. */
   private int findBucket(byte[] key, long tag) {
-    // Comparing the bytes would cost two more cache misses.
-    boolean isTagExact = hasOnlyEightByteKeys && key.length == Long.BYTES;
-    int bucket = (int) Math.unsignedMultiplyHigh(KeyHash.computeInt64(tag), idByBucket.length);
+    boolean isTagExact = isTagExact(key);
+    int bucket = computeFirstBucket(tag);
     while (idByBucket[bucket] != ABSENT) {
       if (tagByBucket[bucket] == tag
           && (isTagExact || Arrays.equals(keys.get(idByBucket[bucket]), key))) {

@@ -157,7 +157,11 @@ public final class LogJoin {
     }
   }
 
-  /** The reads of one request may have different views, and thus different key fields. */
+  /**
+   * Throws INVALID_ARGUMENT if {@code keys} contradict those of an earlier read with the same
+   * {@code identity}. Only shared fields are compared, because the reads of one request may have
+   * different views.
+   */
   private void checkSameKeys(List<String> identity, Map<String, Object> keys) {
     Map<String, Object> knownKeys = keysByIdentity.computeIfAbsent(identity, _ -> new HashMap<>());
     keys.forEach(

@@ -343,19 +343,18 @@ public final class SkewCheck {
       }
     }
     for (Item item : remaining) {
+      // A search could prove no mismatch, and would use the other items' share of the timeout.
+      if (mayHoldErasedIds(source, item)) {
+        recordOutcome(item, Outcome.UNCHECKED);
+        continue;
+      }
       Outcome outcome =
           checkStates(
               item,
               key,
               micros ->
                   compareEvents(item, source, key.findEvents(micros), micros, sweeper, layout));
-      recordOutcome(
-          item,
-          outcome == Outcome.EQUAL
-              ? Outcome.TIMING_SKEW
-              : (outcome == Outcome.MISMATCH && mayHoldErasedIds(source, item))
-                  ? Outcome.UNCHECKED
-                  : outcome);
+      recordOutcome(item, outcome == Outcome.EQUAL ? Outcome.TIMING_SKEW : outcome);
     }
   }
 

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -16,10 +17,15 @@ import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
-/** Creates a DuckDB table, and appends rows in order. */
+/**
+ * Creates a DuckDB table, and appends rows in order. Another thread passes them to DuckDB, which
+ * takes longer than computing them.
+ */
 final class TableWriter implements AutoCloseable {
-  /** The appender would otherwise buffer about 200,000 rows. */
-  private static final int FLUSH_ROW_COUNT = 2048;
+  /** The rows of two batches are on the heap at once. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final int BYTES_PER_BOXED_VALUE = 24;
 
   /** Up to this many values in a row, one block per column is far below DuckDB's memory limit. */
   private static final int MAX_UNPACKED_VALUE_COUNT = 64;
@@ -66,7 +72,9 @@ final class TableWriter implements AutoCloseable {
   private final DuckDBAppender appender;
   private final boolean isPacked;
   private final List<List<Integer>> valueIndexesByColumn;
-  private long rowCount;
+  private final BackgroundThread appenderThread = new BackgroundThread();
+  private List<@Nullable Object[]> batch = new ArrayList<>();
+  private long batchBytes;
 
   TableWriter(DuckDatabase database, Schema schema) throws SQLException {
     isPacked = schema.isPacked();
@@ -79,8 +87,12 @@ final class TableWriter implements AutoCloseable {
     connection = database.openConnection();
     try (Statement statement = connection.createStatement()) {
       statement.execute("CREATE TABLE %s (%s)".formatted(schema.table(), columns));
+      // Otherwise each flush of the appender commits.
+      statement.execute("BEGIN");
     }
     appender = connection.createAppender(DuckDBConnection.DEFAULT_SCHEMA, schema.table());
+    // BackgroundThread orders the calls of the two threads, so the returned lock is not needed.
+    var _ = appender.unsafeBreakThreadConfinement();
   }
 
   private static String getSqlType(ValueType type) {
@@ -97,8 +109,41 @@ final class TableWriter implements AutoCloseable {
     };
   }
 
-  /** Appends values in the form that {@link RowLayout#getValue} returns. */
+  /**
+   * Appends values in the form that {@link RowLayout#getValue} returns. The caller may reuse the
+   * array, but not its elements.
+   */
   void appendRow(@Nullable Object[] values) {
+    batch.add(values.clone());
+    for (Object value : values) {
+      batchBytes += estimateHeapBytes(value);
+    }
+    if (batchBytes >= MAX_BATCH_BYTES) {
+      submitBatch();
+    }
+  }
+
+  private static long estimateHeapBytes(@Nullable Object value) {
+    return BYTES_PER_BOXED_VALUE
+        + switch (value) {
+          case null -> 0;
+          case Number _ -> 0;
+          case String text -> text.length();
+          case byte[] bytes -> bytes.length;
+          case List<?> elements ->
+              elements.stream().mapToLong(TableWriter::estimateHeapBytes).sum();
+          default -> 0;
+        };
+  }
+
+  private void submitBatch() {
+    List<@Nullable Object[]> rows = batch;
+    batch = new ArrayList<>();
+    batchBytes = 0;
+    appenderThread.startTask(() -> rows.forEach(this::writeRow));
+  }
+
+  private void writeRow(@Nullable Object[] values) {
     try {
       appender.beginRow();
       if (isPacked) {
@@ -111,9 +156,6 @@ final class TableWriter implements AutoCloseable {
         }
       }
       appender.endRow();
-      if (++rowCount % FLUSH_ROW_COUNT == 0) {
-        appender.flush();
-      }
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
     }
@@ -146,9 +188,14 @@ final class TableWriter implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     try (connection;
-        appender) {
+        Statement statement = connection.createStatement();
+        appender;
+        appenderThread) {
+      submitBatch();
+      appenderThread.awaitTask();
       // Unlike close, flush reports its errors.
       appender.flush();
+      statement.execute("COMMIT");
     }
   }
 }

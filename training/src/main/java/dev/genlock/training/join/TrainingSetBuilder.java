@@ -33,6 +33,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -65,11 +67,12 @@ public final class TrainingSetBuilder {
   }
 
   private final DuckDatabase database;
+  private final BackgroundThread background;
   private final TrainingSetRequest request;
   private final Manifest manifest;
 
   // By the index of a binding in the manifest's views. A hidden binding has no selected feature.
-  private final List<ViewRows> viewRows = new ArrayList<>();
+  private final List<ViewRows> viewRows;
   private final List<ViewColumns> views = new ArrayList<>();
 
   private final List<RequestJoin> requests = new ArrayList<>();
@@ -78,21 +81,26 @@ public final class TrainingSetBuilder {
   private final Set<GenerationName> readEventSources = new HashSet<>();
   private long historyRowCount;
 
-  private TrainingSetBuilder(DuckDatabase database, TrainingSetRequest request) {
+  private TrainingSetBuilder(
+      DuckDatabase database,
+      BackgroundThread background,
+      TrainingSetRequest request,
+      List<ViewRows> viewRows) {
     this.database = database;
+    this.background = background;
+    this.viewRows = viewRows;
     this.request = request;
     manifest = request.manifest();
     for (int index = 0; index < manifest.views().size(); index++) {
       ViewBinding binding = manifest.views().get(index);
       AcceptedGeneration generation = binding.getTrainedGeneration();
-      viewRows.add(new ViewRows(generation));
       views.add(
           new ViewColumns(
               "view" + index,
               manifest,
               binding,
               generation.number(),
-              viewRows.getLast().getLayout()));
+              viewRows.get(index).getLayout()));
     }
     for (int index = 0; index < manifest.requestViews().size(); index++) {
       requests.add(new RequestJoin(manifest, index));
@@ -105,8 +113,18 @@ public final class TrainingSetBuilder {
    * @throws GenlockException if an input is invalid, which leaves both files as they were
    */
   public static TrainingSetResult build(TrainingSetRequest request) {
-    try (DuckDatabase database = new DuckDatabase()) {
-      TrainingSetBuilder builder = new TrainingSetBuilder(database, request);
+    // Compiling the first view takes as long as opening the database.
+    CompletableFuture<List<ViewRows>> viewRows =
+        CompletableFuture.supplyAsync(
+            () ->
+                request.manifest().views().stream()
+                    .map(binding -> new ViewRows(binding.getTrainedGeneration()))
+                    .toList());
+    try (DuckDatabase database = new DuckDatabase();
+        BackgroundThread background = new BackgroundThread()) {
+      TrainingSetBuilder builder =
+          new TrainingSetBuilder(
+              database, background, request, BackgroundThread.awaitResult(viewRows));
       String deployment = request.logDeployment();
       return deployment == null ? builder.runJoin() : builder.runLogJoin(deployment);
     } catch (SQLException e) {
@@ -161,9 +179,10 @@ public final class TrainingSetBuilder {
     return finishOutputs(query, join.entities);
   }
 
-  /** Returns the query of the output. */
+  /** Returns the query of the output, which needs the task of {@link #background} to end. */
   private String writeEntityTables(EntityRows entities) throws SQLException, IOException {
-    List<Selection> selections = new ArrayList<>(List.of(entities.writeTable(database)));
+    List<Selection> selections =
+        new ArrayList<>(List.of(entities.startTable(database, background)));
     warnings.addAll(entities.getFiles().warnings());
     if (!entities.getOtherColumns().isEmpty()) {
       selections.add(LabelColumns.createSelection(database, entities, request, warnings));
@@ -172,6 +191,7 @@ public final class TrainingSetBuilder {
   }
 
   private TrainingSetResult finishOutputs(String query, EntityRows entities) throws IOException {
+    background.awaitTask();
     writeOutputs(query, entities.getRowCount());
     List<TrainingSetResult.Feature> features =
         manifest.features().stream().map(feature -> getView(feature).summarize(feature)).toList();
@@ -338,7 +358,7 @@ public final class TrainingSetBuilder {
                   rowCount);
       LongSummaryStatistics gapTimes =
           IntStream.range(0, rowCount)
-              .filter(row -> rows.get(row) == KeyTimeline.UNKNOWN_ROW)
+              .filter(row -> KeyTimeline.isUnknownRow(rows.get(row)))
               .mapToLong(getTimeMicros)
               .summaryStatistics();
       if (gapTimes.getCount() > 0) {
@@ -413,9 +433,9 @@ public final class TrainingSetBuilder {
     historyRowCount += reader.getRowCount();
     index.finish(corrections, correctionHistory.findRevokingCorrections());
     return (_, firstLookup, rowCount) -> {
-      List<byte @Nullable []> sourceRows = new ArrayList<>(rowCount);
-      IntStream.range(0, rowCount).forEach(row -> sourceRows.add(index.findRow(firstLookup + row)));
-      return sourceRows;
+      byte[] @Nullable [] sourceRows = new byte[rowCount][];
+      Arrays.parallelSetAll(sourceRows, row -> index.findRow(firstLookup + row));
+      return Arrays.asList(sourceRows);
     };
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -21,7 +22,7 @@ class AsOfIndexTest {
     int[] keys = random.ints(random.nextInt(60), 0, 5).toArray();
     long[] times = random.longs(keys.length, 0, 20).toArray();
     List<Row> history = new ArrayList<>();
-    for (int count = random.nextInt(100); count > 0; count--) {
+    for (int count = random.nextInt(random.nextBoolean() ? 100 : 2000); count > 0; count--) {
       byte[] bytes = new byte[RowHeader.SOURCE_HEADER_SIZE];
       LittleEndian.putLong(bytes, RowHeader.EVENT_TIME_OFFSET, random.nextInt(20));
       LittleEndian.putInt(bytes, RowHeader.TAG_OFFSET, random.nextInt());
@@ -33,16 +34,20 @@ class AsOfIndexTest {
     AsOfIndex index =
         new AsOfIndex(
             keys.length, lookup -> KeyCodec.encodeInt64(keys[lookup]), lookup -> times[lookup]);
-    history.parallelStream()
+    IntStream.range(0, 2)
+        .parallel()
         .forEach(
-            row ->
-                index.offerRow(
-                    KeyCodec.encodeInt64(row.key),
-                    row.visibleFromMicros,
-                    AsOfIndex.Layer.NONE,
-                    row.position,
-                    row.bytes,
-                    row.bytes.length));
+            part -> {
+              AsOfIndex.OfferBatch batch = index.new OfferBatch(AsOfIndex.Layer.NONE);
+              for (Row row : history) {
+                if (row.position % 2 == part) {
+                  byte[] key = KeyCodec.encodeInt64(row.key);
+                  batch.offerRow(
+                      key, row.visibleFromMicros, row.position, row.bytes, row.bytes.length);
+                }
+              }
+              batch.flush();
+            });
     index.finish(List.of(), _ -> false);
 
     for (int lookup = 0; lookup < keys.length; lookup++) {

@@ -22,6 +22,9 @@ class KeyDictionaryTest {
         key[random.nextInt(key.length)] = (byte) random.nextInt(32);
         assertThat(dictionary.findId(key))
             .isEqualTo(expectedIds.getOrDefault(ByteBuffer.wrap(key), KeyDictionary.ABSENT));
+        int[] ids = new int[1];
+        dictionary.findIds(new byte[][] {key}, 1, ids);
+        assertThat(ids).containsExactly(dictionary.findId(key));
         if (expectedIds.size() < maxKeyCount) {
           expectedIds.putIfAbsent(ByteBuffer.wrap(key), expectedIds.size());
           assertThat(dictionary.addKey(key)).isEqualTo(expectedIds.get(ByteBuffer.wrap(key)));

@@ -1,8 +1,10 @@
 package dev.genlock.training.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.DuckDatabase;
 import java.io.IOException;
@@ -65,6 +67,26 @@ class TableWriterTest {
               writeAndReadRows(
                   database, new TableWriter.Schema("unpacked", types, false), candidates))
           .isEqualTo(packedRows);
+    }
+  }
+
+  @Test
+  void failureOfTheAppenderThreadReachesTheCaller() {
+    TableWriter.Schema schema = TableWriter.Schema.create("numbers", List.of(ValueType.INT64), 1);
+    // The first count fails in close, and the second in appendRow.
+    for (int rowCount : new int[] {1, 2 * ROW_COUNT}) {
+      try (DuckDatabase database = new DuckDatabase()) {
+        assertThatThrownBy(
+                () -> {
+                  try (TableWriter writer = new TableWriter(database, schema)) {
+                    for (int row = 0; row < rowCount; row++) {
+                      writer.appendRow(new Object[] {"text"});
+                    }
+                  }
+                })
+            .isInstanceOf(GenlockException.class)
+            .hasMessageStartingWith("DuckDB failed");
+      }
     }
   }
 

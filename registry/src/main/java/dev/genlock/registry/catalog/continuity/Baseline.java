@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.continuity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,30 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param hasFixedStart whether the starts of its inputs no longer date the history of an event
  *     source
  */
+@Copyable
 public record Baseline(
     boolean complete,
     long snapshotMicros,
     long newestEventMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeSinceMicros,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart)
+    implements BaselineBuilder.With {
   public Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
     this(complete, snapshotMicros, newestEventMicros, null, false);
   }
 
-  Baseline withNewestEvent(long eventMicros) {
-    return new Baseline(complete, snapshotMicros, eventMicros, completeSinceMicros, hasFixedStart);
-  }
-
   Baseline withFixedStart(long sinceMicros) {
-    return new Baseline(complete, snapshotMicros, newestEventMicros, sinceMicros, true);
+    return with().completeSinceMicros(sinceMicros).hasFixedStart(true).build();
   }
 
   Baseline withSnapshot(long dateMicros, @Nullable Long sinceMicros) {
     return new Baseline(true, dateMicros, newestEventMicros, sinceMicros, hasFixedStart);
-  }
-
-  public Baseline withComplete(boolean newComplete) {
-    return new Baseline(
-        newComplete, snapshotMicros, newestEventMicros, completeSinceMicros, hasFixedStart);
   }
 }

@@ -97,10 +97,6 @@ public record Continuity(
     return progress.declaredCompleteUntilMicros();
   }
 
-  public long getHistoryUntilMicros() {
-    return progress.historyUntilMicros();
-  }
-
   /** Returns the time that every input, or else the baseline, has reached, or {@code NONE}. */
   public long getReachedMicros() {
     return listInputs().stream()
@@ -234,8 +230,7 @@ public record Continuity(
                     reason == RefusalReason.DATA_LOST ? 1 : 2);
     return createRefusal(
         reason,
-        ("source %1$s %2$s: %3$s; %4$s with a snapshot taken at %5$s or later,"
-                + " or, if nothing is missing, 'genlock source declare-complete %1$s --until %5$s --reason TEXT'")
+        "source %s %s: %s; %s with a snapshot taken at %s or later, or, %s"
             .formatted(
                 getName(),
                 problem,
@@ -244,7 +239,19 @@ public record Continuity(
                         ? "let the input's other writer catch up, or "
                         : "")
                     + formatLoad(),
-                Timestamps.format(lastMicros)));
+                Timestamps.format(lastMicros),
+                formatDeclaration(lastMicros)));
+  }
+
+  /**
+   * Returns the advice to declare it complete up to {@code untilMicros}, which must have passed.
+   */
+  public String formatDeclaration(long untilMicros) {
+    return "if nothing is missing, 'genlock source declare-complete %s --until %s --reason TEXT'%s"
+        .formatted(
+            getName(),
+            Timestamps.format(untilMicros),
+            untilMicros > nowMicros ? " once that time has come" : "");
   }
 
   private Refusal describeLag(Input input, boolean isOnlyInput) {

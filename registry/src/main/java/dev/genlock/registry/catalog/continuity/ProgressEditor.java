@@ -68,7 +68,7 @@ public final class ProgressEditor {
   }
 
   public void observeEventTime(long eventMicros) {
-    baseline = baseline.withNewestEvent(Math.max(baseline.newestEventMicros(), eventMicros));
+    baseline = baseline.withNewestEventMicros(Math.max(baseline.newestEventMicros(), eventMicros));
     dateAbandonedRows();
   }
 

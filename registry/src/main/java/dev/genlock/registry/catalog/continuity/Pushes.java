@@ -52,7 +52,7 @@ public record Pushes(
   Pushes withPeriods(List<Interval> addedPeriods, long maxLagMicros) {
     Set<Interval> knownPauses = new HashSet<>();
     for (int i = 1; i < periods.size(); i++) {
-      knownPauses.add(new Interval(periods.get(i - 1).endMicros(), periods.get(i).startMicros()));
+      knownPauses.add(createPause(periods.get(i - 1), periods.get(i)));
     }
     List<Interval> all = new ArrayList<>(periods);
     for (Interval period : addedPeriods) {
@@ -68,8 +68,7 @@ public record Pushes(
           !result.isEmpty()
               && next.startMicros() - result.getLast().endMicros()
                   <= Math.min(maxLagMicros, lastMaxLagMicros)
-              && !knownPauses.contains(
-                  new Interval(result.getLast().endMicros(), next.startMicros()));
+              && !knownPauses.contains(createPause(result.getLast(), next));
       result.add(
           isJoined ? new Interval(result.removeLast().startMicros(), next.endMicros()) : next);
     }
@@ -86,5 +85,10 @@ public record Pushes(
 
   Pushes withAdded(boolean newAdded) {
     return new Pushes(periods, lastMaxLagMicros, reportedMicros, newAdded);
+  }
+
+  private static Interval createPause(Interval previous, Interval next) {
+    return new Interval(
+        /* startMicros= */ previous.endMicros(), /* endMicros= */ next.startMicros());
   }
 }

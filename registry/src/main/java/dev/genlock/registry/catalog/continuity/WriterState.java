@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.continuity;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param interval what its last checkpoint has stated about {@code input}
  * @param loss the last records that it has reported as lost, which no later statement includes
  */
+@Copyable
 public record WriterState(
     String name,
     String input,
@@ -30,10 +32,11 @@ public record WriterState(
     long openedMicros,
     InputInterval interval,
     @Nullable Gap loss,
-    @Nullable Checkpoint checkpoint) {
+    @Nullable Checkpoint checkpoint)
+    implements WriterStateBuilder.With {
 
   public enum Status {
-    /** Its session has yet to name one of the saved positions. */
+    /** The session has not yet reported one of the saved positions. */
     OPENED,
     /** Its session has named positions, and continues from them. */
     READING,
@@ -96,8 +99,7 @@ public record WriterState(
   }
 
   public WriterState withToken(long newToken, Status newStatus) {
-    return new WriterState(
-        name, input, newToken, newStatus, openedMicros, interval, loss, checkpoint);
+    return with().token(newToken).status(newStatus).build();
   }
 
   /**
@@ -110,7 +112,7 @@ public record WriterState(
     Status newStatus = namedPartitions.isEmpty() ? status : Status.READING;
     if (newStatus == Status.OPENED && !savedPartitions.isEmpty() && request.skipped().isEmpty()) {
       // Nothing shows yet that the session resumes from the saved positions.
-      return new WriterState(name, input, token, status, openedMicros, interval, loss, next);
+      return withCheckpoint(next);
     }
     long untilMicros = clampTime(request.watermark(), nowMicros);
     long lastMicros = Math.max(interval.sinceMicros(), interval.untilMicros());

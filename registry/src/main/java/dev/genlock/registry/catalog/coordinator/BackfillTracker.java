@@ -23,11 +23,11 @@ final class BackfillTracker {
 
   private record Reports(long backfillEpoch, Set<Integer> shardIds) {}
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final Map<Integer, Reports> reportsByViewId = new TreeMap<>();
   private boolean proposing;
 
-  BackfillTracker(Leader leader) {
+  BackfillTracker(LeaderContext leader) {
     this.leader = leader;
   }
 
@@ -80,7 +80,7 @@ final class BackfillTracker {
                         command -> GenerationManager.completeBackfills(command.editor, completed))
                     .allowDuringRestore(),
                 leader.createEmptyEvidence(),
-                Leader.INTERNAL,
+                LeaderContext.INTERNAL,
                 "")
             .whenComplete(
                 (_, _) -> {

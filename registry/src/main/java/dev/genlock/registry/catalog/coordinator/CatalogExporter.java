@@ -18,10 +18,10 @@ final class CatalogExporter {
   private static final int MAX_EXPORT_COUNT = 2;
   private static final long EXPORT_LIFETIME_NANOS = 300_000_000_000L;
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final LinkedHashMap<Long, List<byte[]>> partsByExportId = new LinkedHashMap<>();
 
-  CatalogExporter(Leader leader) {
+  CatalogExporter(LeaderContext leader) {
     this.leader = leader;
   }
 
@@ -64,13 +64,11 @@ final class CatalogExporter {
       partsByExportId.pollFirstEntry();
     }
     loop.schedule(EXPORT_LIFETIME_NANOS, () -> partsByExportId.remove(exportId));
-    return new CatalogReply(
-        whole.clusterId(),
-        whole.epoch(),
-        whole.time(),
-        whole.sources(),
-        parts.getFirst(),
-        exportId,
-        parts.size());
+    return whole
+        .with()
+        .catalog(parts.getFirst())
+        .exportId(exportId)
+        .partCount(parts.size())
+        .build();
   }
 }

@@ -64,7 +64,7 @@ final class CatalogQuota {
     }
   }
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final CatalogMeter meter = new CatalogMeter();
   private @Nullable CatalogSize measured;
   private @Nullable CompletableFuture<Void> measurement;
@@ -78,7 +78,7 @@ final class CatalogQuota {
   private CatalogSize endedGrowth = CatalogSize.ZERO;
   private CatalogSize measuredGrowth = CatalogSize.ZERO;
 
-  CatalogQuota(Leader leader) {
+  CatalogQuota(LeaderContext leader) {
     this.leader = leader;
   }
 
@@ -121,8 +121,9 @@ final class CatalogQuota {
   }
 
   /**
-   * Returns a counter of the characters of one request, for any thread. It refuses those whose
-   * parsing could exhaust a registry node's heap.
+   * Returns a thread-safe counter of the characters in one request. The counter throws
+   * LIMIT_EXCEEDED once the total exceeds the smallest registry heap divided by {@link
+   * #TEXT_HEAP_DIVISOR}.
    */
   LongConsumer createTextCounter() {
     Map.Entry<String, Long> smallest = findSmallestHeap(leader.host.listRegistryCapabilities());

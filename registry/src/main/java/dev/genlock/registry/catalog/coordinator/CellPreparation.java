@@ -30,10 +30,10 @@ final class CellPreparation {
   /** Cells keep the sources of a promotion for this long after it last waited for them. */
   private static final long RETENTION_NANOS = 600_000_000_000L;
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final Map<Deployment, Long> requestedNanosByDeployment = new LinkedHashMap<>();
 
-  CellPreparation(Leader leader) {
+  CellPreparation(LeaderContext leader) {
     this.leader = leader;
   }
 

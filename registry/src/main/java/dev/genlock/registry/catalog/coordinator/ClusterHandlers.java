@@ -27,24 +27,30 @@ final class ClusterHandlers {
   static List<RequestHandler<?>> createHandlers() {
     return List.of(
         RequestHandler.forChange(
-                AdminRequest.DrainNode.class, Trait.ALLOWED_DURING_RESTORE, Trait.CONCERNS_NODES)
+                AdminRequest.DrainNode.class,
+                Trait.ALLOWED_DURING_RESTORE,
+                Trait.MEMBERSHIP_OPERATION)
             .setEdit(ClusterHandlers::drainNode),
         RequestHandler.forChange(
-                AdminRequest.RemoveNode.class, Trait.ALLOWED_DURING_RESTORE, Trait.CONCERNS_NODES)
+                AdminRequest.RemoveNode.class,
+                Trait.ALLOWED_DURING_RESTORE,
+                Trait.MEMBERSHIP_OPERATION)
             .setEdit(ClusterHandlers::removeNode),
         RequestHandler.forChange(
                 AdminRequest.ConfirmNodeStopped.class,
                 Trait.ALLOWED_DURING_RESTORE,
-                Trait.CONCERNS_NODES,
+                Trait.MEMBERSHIP_OPERATION,
                 Trait.UNBLOCKS_CONFIRMATION)
             .setEdit(ClusterHandlers::confirmNodeStopped),
         RequestHandler.forChange(
-                AdminRequest.RecoverShard.class, Trait.ALLOWED_DURING_RESTORE, Trait.CONCERNS_NODES)
+                AdminRequest.RecoverShard.class,
+                Trait.ALLOWED_DURING_RESTORE,
+                Trait.MEMBERSHIP_OPERATION)
             .setPreparation(ClusterHandlers::prepareRecovery),
         RequestHandler.forChange(
                 AdminRequest.ReshardKeyspace.class,
                 Trait.ALLOWED_DURING_RESTORE,
-                Trait.CONCERNS_NODES)
+                Trait.MEMBERSHIP_OPERATION)
             .setPreparation(ClusterHandlers::prepareReshard)
             .setGrowthEstimator(
                 (request, _, image) ->
@@ -53,7 +59,7 @@ final class ClusterHandlers {
         RequestHandler.forChange(
                 AdminRequest.CancelReshard.class,
                 Trait.ALLOWED_DURING_RESTORE,
-                Trait.CONCERNS_NODES)
+                Trait.MEMBERSHIP_OPERATION)
             .setEdit(
                 (request, command) ->
                     ReshardManager.cancelReshard(command.editor, request.keyspaceId())),
@@ -95,25 +101,26 @@ final class ClusterHandlers {
     return context
         .leader
         .awaitBarrier()
-        .thenCompose(_ -> SurvivorSurvey.run(context.leader, request.shardId()))
+        .thenCompose(_ -> RecoveryReplicaQuery.run(context.leader, request.shardId()))
         .thenCompose(
-            survivor -> context.commitAction(command -> recoverShard(command, request, survivor)));
+            recoveryReplica ->
+                context.commitAction(command -> recoverShard(command, request, recoveryReplica)));
   }
 
-  /** Without a {@code survivor}, the shard restarts empty. */
+  /** Without a {@code recoveryReplica}, the shard restarts empty. */
   private static EpochReply recoverShard(
       CommandContext command,
       AdminRequest.RecoverShard request,
-      ShardRecoveryManager.@Nullable Survivor survivor) {
+      ShardRecoveryManager.@Nullable RecoveryReplica recoveryReplica) {
     int shardId = request.shardId();
     CatalogEditor editor = command.editor;
     List<String> losses = List.of();
     if (!ReshardManager.abandonShard(editor, shardId)) {
       command.host.forceRecovery(
-          editor.image, shardId, survivor == null ? null : survivor.process());
+          editor.image, shardId, recoveryReplica == null ? null : recoveryReplica.process());
       losses =
           ShardRecoveryManager.recordLosses(
-              editor, shardId, survivor, request.discardUntrackedRows());
+              editor, shardId, recoveryReplica, request.discardUntrackedRows());
     }
     editor.recordChange(HistoryReply.RECOVER_SHARD, "shard " + shardId, List.of());
     return new EpochReply(editor.getEpoch(), losses);

@@ -27,7 +27,8 @@ final class ComparisonWait {
 
   /** What to ask for, and how to judge the answer. */
   record Round(
-      ShardSurvey.Scope scope, BiFunction<CatalogEditor, Evidence, List<Refusal>> listRefusals) {}
+      ShardStatusQuery.Scope scope,
+      BiFunction<CatalogEditor, Evidence, List<Refusal>> listRefusals) {}
 
   private final RequestContext context;
   private final Function<CatalogEditor, Round> planRound;
@@ -74,8 +75,8 @@ final class ComparisonWait {
                     context
                         .services
                         .monitor
-                        .surveyWithRetries(round.scope)
-                        .thenAccept(evidence -> judgeRound(round, evidence)))
+                        .queryStatusWithRetries(round.scope)
+                        .thenAccept(evidence -> evaluateRound(round, evidence)))
             .exceptionally(
                 failure -> {
                   result.completeExceptionally(failure);
@@ -88,19 +89,19 @@ final class ComparisonWait {
     return context.leader.runInBackground(WorkQueue.ROLLOUTS, () -> planRound.apply(editor));
   }
 
-  private void judgeRound(Round round, Evidence surveyed) {
-    reports = surveyed.sources();
+  private void evaluateRound(Round round, Evidence queriedEvidence) {
+    reports = queriedEvidence.sources();
     boolean isFirst = start == null;
     if (start == null) {
       start =
           new ComparisonEvidence.Start(
-              surveyed.gatheredMicros(),
-              surveyed.sources().stream()
+              queriedEvidence.gatheredMicros(),
+              queriedEvidence.sources().stream()
                   .collect(
                       Collectors.toMap(
                           NodeStatus.Source::sourceId, NodeStatus.Source::newestEventTimeMicros)));
     }
-    Evidence evidence = surveyed.withComparisonStart(start);
+    Evidence evidence = queriedEvidence.withComparisonStart(start);
     long remainingNanos = deadlineNanos - getNanoTime();
     if (remainingNanos > 0 && !hasOutcome() && isWorthWaiting(round, evidence, isFirst)) {
       runRound(Math.min(remainingNanos, intervalNanos));

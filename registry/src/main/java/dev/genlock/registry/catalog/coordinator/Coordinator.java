@@ -40,7 +40,7 @@ public final class Coordinator {
 
   private static final int MAX_OPTION_LENGTH = 256;
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final AdmissionFence admissionFence;
   private final LeaderServices services;
   private final Set<List<?>> endingWork = new HashSet<>();
@@ -55,7 +55,7 @@ public final class Coordinator {
       Duration rollbackWindow,
       boolean hasAuthenticatedCallers) {
     this.admissionFence = admissionFence;
-    leader = new Leader(host, stateMachine, rollbackWindow);
+    leader = new LeaderContext(host, stateMachine, rollbackWindow);
     services = new LeaderServices(leader, hasAuthenticatedCallers);
     new WatchMonitor(services).schedulePoll();
     FeatureHandlers.schedulePoll(services);
@@ -85,7 +85,7 @@ public final class Coordinator {
                   Operation.fromEdit(command -> failWork(command.editor, failure))
                       .allowDuringRestore(),
                   leader.createEmptyEvidence(),
-                  Leader.INTERNAL,
+                  LeaderContext.INTERNAL,
                   "")
               .whenComplete((_, _) -> endingWork.remove(List.of(failure.kind(), failure.id())));
     }
@@ -150,8 +150,8 @@ public final class Coordinator {
   }
 
   /**
-   * The reply to any change acknowledges all earlier ones too, so each waits for the delegates and
-   * the admission fence.
+   * Executes {@code call}. The reply to a change also acknowledges all earlier changes, so every
+   * change waits for the delegates and the admission fence.
    */
   private CompletableFuture<byte[]> executeRequest(AdminEnvelope call) {
     RequestContext context = new RequestContext(call.request(), call.options(), services);
@@ -182,7 +182,7 @@ public final class Coordinator {
   }
 
   private static byte[] encodeFailure(Throwable failure) {
-    Throwable cause = Leader.getCause(failure);
+    Throwable cause = LeaderContext.getCause(failure);
     if (cause instanceof GenlockException refusal) {
       return AdminCodec.encodeFailure(Refusal.fromException(refusal));
     }

@@ -6,6 +6,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.profile.VersionProfile;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeMessage;
@@ -58,14 +59,14 @@ final class DataChangeTracker {
     }
   }
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final ShardMonitor monitor;
   private final Map<String, Step> stepsBySourceName = new HashMap<>();
   private final Map<Integer, String> sourceNamesByTableId = new HashMap<>();
   private Map<String, DataHistory> indexedHistories = Map.of();
   private boolean expiring;
 
-  DataChangeTracker(Leader leader, ShardMonitor monitor) {
+  DataChangeTracker(LeaderContext leader, ShardMonitor monitor) {
     this.leader = leader;
     this.monitor = monitor;
     leader.host.getLoop().execute(this::checkTimeouts);
@@ -94,7 +95,7 @@ final class DataChangeTracker {
           step,
           Operation.fromEdit(
               command -> DataSwitcher.advanceChange(command.editor, reports, command.evidence)),
-          monitor.surveySources(sourceIds));
+          monitor.querySourceStatuses(sourceIds));
     }
   }
 
@@ -173,7 +174,9 @@ final class DataChangeTracker {
               reports.stream().mapToLong(NodeMessage.DataVersionReady::freshRowCount).sum(),
               reports.stream().mapToLong(NodeMessage.DataVersionReady::deletedFreshRowCount).sum(),
               reports.stream().mapToLong(NodeMessage.DataVersionReady::deletedRowCount).sum(),
-              reports.stream().mapToLong(NodeMessage.DataVersionReady::keptRowCount).sum()));
+              reports.stream().mapToLong(NodeMessage.DataVersionReady::keptRowCount).sum(),
+              VersionProfile.mergeShards(
+                  reports.stream().map(NodeMessage.DataVersionReady::profile).toList())));
     }
     return new DataSwitcher.Reports(step.sourceName, step.stateEpoch, allShardIds, totals);
   }
@@ -214,7 +217,7 @@ final class DataChangeTracker {
                             Operation.fromEdit(
                                 command -> DataVersionManager.expireVersions(command.editor)),
                             leader.createEmptyEvidence(),
-                            Leader.INTERNAL,
+                            LeaderContext.INTERNAL,
                             "")
                         : CompletableFuture.completedFuture(null))
             .whenComplete(
@@ -237,11 +240,11 @@ final class DataChangeTracker {
   }
 
   /** The history names the caller of the change. The next report repeats a failed proposal. */
-  private void propose(Step step, Operation operation, CompletableFuture<Evidence> survey) {
+  private void propose(Step step, Operation operation, CompletableFuture<Evidence> statusQuery) {
     step.proposing = true;
-    AdminOptions options = Leader.INTERNAL.withCaller(step.change.caller());
+    AdminOptions options = LeaderContext.INTERNAL.withCaller(step.change.caller());
     var _ =
-        survey
+        statusQuery
             .thenCompose(evidence -> leader.execute(operation, evidence, options, ""))
             .whenComplete(
                 (_, failure) -> {
@@ -251,7 +254,7 @@ final class DataChangeTracker {
   }
 
   private static void logDefect(@Nullable Throwable failure) {
-    if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
+    if (failure != null && !(LeaderContext.getCause(failure) instanceof GenlockException)) {
       LOG.error("cannot advance or expire data versions", failure);
     }
   }

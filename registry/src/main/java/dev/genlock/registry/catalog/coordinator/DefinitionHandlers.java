@@ -1,9 +1,12 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.ViewReply;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
@@ -28,13 +31,21 @@ final class DefinitionHandlers {
         RequestHandler.forQuery(
             AdminRequest.GetSource.class,
             (request, context) -> Queries.describeSource(context.leader.createEditor(), request)),
-        RequestHandler.forQuery(
-            AdminRequest.GetView.class,
-            (request, context) -> Queries.describeView(context.leader.createEditor(), request)),
+        RequestHandler.forAsyncQuery(AdminRequest.GetView.class, DefinitionHandlers::describeView),
         RequestHandler.forQuery(
             AdminRequest.Diff.class,
             (request, context) ->
                 Queries.compareGenerations(context.leader.createEditor(), request)));
+  }
+
+  /** Store nodes would refuse the reads of a generation that is READY in an unconfirmed epoch. */
+  private static CompletableFuture<byte[]> describeView(
+      AdminRequest.GetView request, RequestContext context) {
+    ViewReply reply = Queries.describeView(context.leader.createEditor(), request);
+    byte[] encoded = AdminCodec.encodeReply(reply);
+    return reply.state() == GenerationState.READY
+        ? context.leader.awaitConfirmation().thenApply(_ -> encoded)
+        : CompletableFuture.completedFuture(encoded);
   }
 
   private static CompletableFuture<byte[]> prepareApply(
@@ -59,7 +70,7 @@ final class DefinitionHandlers {
     return context
         .services
         .monitor
-        .survey(ShardSurvey.Scope.ofSources(null))
+        .queryStatus(ShardStatusQuery.Scope.ofSources(null))
         .thenCompose(
             _ -> applyDefinitions(dryRun, request.files(), false, context.options.hasAdminRole()));
   }

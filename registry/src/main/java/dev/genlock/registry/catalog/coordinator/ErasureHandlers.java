@@ -45,7 +45,7 @@ final class ErasureHandlers {
   private static CompletableFuture<byte[]> prepareErasure(
       AdminRequest.Erase request, RequestContext context) {
     record Prepared(ErasedKeys keys, String requestHash) {}
-    Leader leader = context.leader;
+    LeaderContext leader = context.leader;
     byte[] randomHashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
     leader.host.getLoop().getRandom().nextBytes(randomHashKey);
     AdminOptions salt = AdminOptions.DEFAULT.withIdempotencyKey(context.options.idempotencyKey());
@@ -68,8 +68,8 @@ final class ErasureHandlers {
 
   private static CompletableFuture<byte[]> commitErasure(
       AdminRequest.Erase request, RequestContext context, ErasedKeys keys, String requestHash) {
-    Leader leader = context.leader;
-    return ErasureSurvey.findLatestRowMicros(leader, request.keys().keySet())
+    LeaderContext leader = context.leader;
+    return ErasureStatusQuery.findLatestRowMicros(leader, request.keys().keySet())
         .thenCompose(
             latestRowMicros ->
                 leader.execute(
@@ -81,7 +81,7 @@ final class ErasureHandlers {
                     requestHash));
   }
 
-  private static CompletableFuture<byte[]> exportErasures(Leader leader) {
+  private static CompletableFuture<byte[]> exportErasures(LeaderContext leader) {
     ClusterImage image = leader.host.getImage();
     return leader.runInBackground(
         () -> AdminCodec.encodeReply(new ErasureRecords(List.copyOf(image.erasures().values()))));

@@ -31,10 +31,10 @@ final class ErasureTracker {
 
   private static final int MAX_LISTED_COUNT = 100;
 
-  private final Leader leader;
-  private ErasureSurvey lastSurvey = new ErasureSurvey();
+  private final LeaderContext leader;
+  private ErasureStatusQuery lastStatusQuery = new ErasureStatusQuery();
 
-  ErasureTracker(Leader leader) {
+  ErasureTracker(LeaderContext leader) {
     this.leader = leader;
     leader.host.getLoop().execute(this::poll);
   }
@@ -47,7 +47,7 @@ final class ErasureTracker {
     }
     long timeMicros = records.stream().mapToLong(Erasure::timeMicros).max().orElseThrow();
     boolean purged = epoch <= getPurgedEpoch();
-    List<Integer> shardIds = purged ? List.of() : lastSurvey.listPendingShardIds(image, epoch);
+    List<Integer> shardIds = purged ? List.of() : lastStatusQuery.listPendingShardIds(image, epoch);
     // A row that a lagging clock dates "now" after the command returns must be accepted.
     boolean timeHasPassed =
         leader.host.getClusterTimeMicros() > timeMicros + ErasureManager.CLOCK_MARGIN_MICROS;
@@ -62,7 +62,7 @@ final class ErasureTracker {
   }
 
   private List<String> listPendingNodeIds(ClusterImage image, long epoch) {
-    List<String> nodeIds = new ArrayList<>(lastSurvey.listPendingNodeIds(image, epoch));
+    List<String> nodeIds = new ArrayList<>(lastStatusQuery.listPendingNodeIds(image, epoch));
     if (getHistoryPurgedEpoch() < epoch) {
       nodeIds.add(HistoryNodeReply.NODE_ID);
     }
@@ -115,31 +115,33 @@ final class ErasureTracker {
       return;
     }
     var _ =
-        ErasureSurvey.run(leader)
-            .thenCompose(survey -> addSurvey(survey, newestEpoch))
+        ErasureStatusQuery.run(leader)
+            .thenCompose(statusQuery -> recordStatus(statusQuery, newestEpoch))
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
+                  if (failure != null
+                      && !(LeaderContext.getCause(failure) instanceof GenlockException)) {
                     LOG.error("cannot record the progress of erasures", failure);
                   }
                   schedulePoll();
                 });
   }
 
-  private CompletableFuture<byte[]> addSurvey(ErasureSurvey survey, long newestEpoch) {
+  private CompletableFuture<byte[]> recordStatus(ErasureStatusQuery statusQuery, long newestEpoch) {
     ClusterImage image = leader.host.getImage();
     long completedEpoch =
         Math.min(
             Math.min(newestEpoch, getHistoryPurgedEpoch()),
-            Math.min(lastSurvey.getCompletedEpoch(image), survey.getCompletedEpoch(image)));
-    lastSurvey = survey;
+            Math.min(
+                lastStatusQuery.getCompletedEpoch(image), statusQuery.getCompletedEpoch(image)));
+    lastStatusQuery = statusQuery;
     return completedEpoch > getPurgedEpoch()
         ? leader.execute(
             Operation.fromEdit(
                     command -> ErasureManager.confirmPurge(command.editor, completedEpoch))
                 .allowDuringRestore(),
             leader.createEmptyEvidence(),
-            Leader.INTERNAL,
+            LeaderContext.INTERNAL,
             "")
         : CompletableFuture.completedFuture(new byte[0]);
   }

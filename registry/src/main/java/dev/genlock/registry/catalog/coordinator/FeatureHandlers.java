@@ -42,7 +42,8 @@ final class FeatureHandlers {
                 context
                     .services
                     .monitor
-                    .survey(new ShardSurvey.Scope(null, null, false, true, null, List.of()))
+                    .queryStatus(
+                        new ShardStatusQuery.Scope(null, null, false, true, null, List.of()))
                     .thenCompose(
                         evidence ->
                             context.runOnCurrentState(
@@ -63,17 +64,18 @@ final class FeatureHandlers {
                       saveReads(services)
                           .whenComplete(
                               (_, failure) -> {
-                                Leader.logDefect("cannot save the last reads of features", failure);
+                                LeaderContext.logDefect(
+                                    "cannot save the last reads of features", failure);
                                 schedulePoll(services);
                               });
                 });
   }
 
   private static CompletableFuture<?> saveReads(LeaderServices services) {
-    Leader leader = services.leader;
+    LeaderContext leader = services.leader;
     return services
         .monitor
-        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true, null, List.of()))
+        .queryStatus(new ShardStatusQuery.Scope(List.of(), List.of(), false, true, null, List.of()))
         .thenCompose(
             evidence -> {
               FeatureUsage usage = new FeatureUsage(leader.createEditor());
@@ -89,7 +91,7 @@ final class FeatureHandlers {
                     : leader.execute(
                         Operation.fromEdit(command -> FeatureUsage.saveReads(command.editor, rows)),
                         leader.createEmptyEvidence(),
-                        Leader.INTERNAL,
+                        LeaderContext.INTERNAL,
                         ""));
   }
 

@@ -19,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 /** The requests that stop, backfill and retire generations. */
 final class GenerationHandlers {
   private static final long ROW_TIMEOUT_MICROS = 5_000_000;
-  private static final ShardSurvey.Scope EVERYTHING =
-      new ShardSurvey.Scope(null, null, false, true, null, null);
+  private static final ShardStatusQuery.Scope EVERYTHING =
+      new ShardStatusQuery.Scope(null, null, false, true, null, null);
 
   private GenerationHandlers() {}
 
@@ -61,14 +61,18 @@ final class GenerationHandlers {
           List<Integer> ids = editor.listGroupingIds(request.source());
           Set<Integer> retiredIds = new TreeSet<>(ids);
           retiredIds.removeIf(id -> editor.getSource(id).number() != request.generation());
-          return planRetirement(editor, ShardSurvey.Scope.ofSources(ids), retiredIds);
+          return planRetirement(editor, ShardStatusQuery.Scope.ofSources(ids), retiredIds);
         },
         context::commit);
   }
 
-  /** It waits for scans, but only briefly for missed rows, because those do not refuse it. */
+  /**
+   * Returns the comparisons that precede the retirement of {@code retiredIds}. The round waits for
+   * all scans, but at most {@link #ROW_TIMEOUT_MICROS} for missed rows, because a missed row does
+   * not prevent a retirement.
+   */
   private static ComparisonWait.Round planRetirement(
-      CatalogEditor editor, ShardSurvey.Scope scope, Set<Integer> retiredIds) {
+      CatalogEditor editor, ShardStatusQuery.Scope scope, Set<Integer> retiredIds) {
     return new ComparisonWait.Round(
         scope.withComparisons(new Retirement(editor, retiredIds).planComparisons()),
         (current, evidence) -> {

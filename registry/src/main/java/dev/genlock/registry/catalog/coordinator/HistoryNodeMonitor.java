@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class HistoryNodeMonitor {
   private static final long SILENCE_TIMEOUT_NANOS = 15_000_000_000L;
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private long reportNanos;
   private List<String> problems = List.of();
 
-  HistoryNodeMonitor(Leader leader) {
+  HistoryNodeMonitor(LeaderContext leader) {
     this.leader = leader;
     reportNanos = leader.host.getLoop().getNanoTime();
   }

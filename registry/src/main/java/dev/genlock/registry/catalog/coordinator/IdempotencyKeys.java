@@ -17,10 +17,10 @@ final class IdempotencyKeys {
   /** No header or command-line argument can contain it. */
   private static final String CALLER_SEPARATOR = ":\0";
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final boolean hasAuthenticatedCallers;
 
-  IdempotencyKeys(Leader leader, boolean hasAuthenticatedCallers) {
+  IdempotencyKeys(LeaderContext leader, boolean hasAuthenticatedCallers) {
     this.leader = leader;
     this.hasAuthenticatedCallers = hasAuthenticatedCallers;
   }
@@ -64,7 +64,7 @@ final class IdempotencyKeys {
         .thenCompose(handler::prepare)
         .exceptionallyCompose(
             failure ->
-                Leader.getCause(failure) instanceof GenlockException refusal
+                LeaderContext.getCause(failure) instanceof GenlockException refusal
                         && !refusal.getCode().isRetryable()
                     ? resolveRefusal(context, key, refusal)
                         .thenCompose(reply -> handler.convertSavedReply(context, reply))

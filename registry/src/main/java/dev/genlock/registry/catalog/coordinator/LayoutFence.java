@@ -14,8 +14,12 @@ final class LayoutFence {
 
   private LayoutFence() {}
 
-  /** It does not ask which apply changed a retention, so that a repeated one waits too. */
-  static CompletableFuture<Void> awaitRetentions(Leader leader) {
+  /**
+   * Completes when every live store node has applied the current epoch, or after {@link
+   * LeaseTimes#FENCE_NANOS}. It waits if any source generation has {@code expiredBeforeMicros},
+   * whichever apply set that value, so that a repeated apply also waits.
+   */
+  static CompletableFuture<Void> awaitRetentions(LeaderContext leader) {
     ClusterImage image = leader.host.getImage();
     if (image.sources().values().stream().allMatch(s -> s.expiredBeforeMicros() == null)) {
       return CompletableFuture.completedFuture(null);
@@ -28,7 +32,7 @@ final class LayoutFence {
   }
 
   private static CompletableFuture<Boolean> awaitNode(
-      Leader leader, String nodeId, long epoch, long deadlineNanos) {
+      LeaderContext leader, String nodeId, long epoch, long deadlineNanos) {
     if (!leader.host.getImage().isLive(nodeId)
         || leader.host.getLoop().getNanoTime() - deadlineNanos >= 0) {
       return CompletableFuture.completedFuture(false);

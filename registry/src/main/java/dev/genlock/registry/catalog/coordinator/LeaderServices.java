@@ -5,7 +5,7 @@ import java.util.Map;
 
 /** The state and background work of one term of leadership, which the request handlers share. */
 final class LeaderServices {
-  final Leader leader;
+  final LeaderContext leader;
   final IdempotencyKeys keys;
   final CatalogQuota quota;
   final WriterFence writerFence;
@@ -25,7 +25,7 @@ final class LeaderServices {
   /** By manifest id and epoch, on which the generation numbers depend. */
   final SharedTasks<Map.Entry<String, Long>> manifestEncodings = new SharedTasks<>();
 
-  LeaderServices(Leader leader, boolean hasAuthenticatedCallers) {
+  LeaderServices(LeaderContext leader, boolean hasAuthenticatedCallers) {
     this.leader = leader;
     keys = new IdempotencyKeys(leader, hasAuthenticatedCallers);
     quota = new CatalogQuota(leader);

@@ -47,7 +47,7 @@ final class LoadHandlers {
   private static CompletableFuture<byte[]> beginLoad(
       AdminRequest.BeginLoad request, RequestContext context) {
     return context
-        .surveySource(request.source())
+        .querySourceStatus(request.source())
         .thenCompose(context.services.monitor::recordEvidence)
         .thenCompose(_ -> context.leader.awaitBarrier())
         .thenCompose(_ -> context.services.admission.beginLoad(request, context.options.dryRun()))
@@ -57,7 +57,7 @@ final class LoadHandlers {
   private static CompletableFuture<byte[]> prepareSeal(
       AdminRequest.SealLoad request, RequestContext context) {
     return context
-        .surveySource(request.source())
+        .querySourceStatus(request.source())
         .thenCompose(context::commit)
         .thenApply(
             reply -> {
@@ -78,7 +78,7 @@ final class LoadHandlers {
         .thenCompose(
             report ->
                 context
-                    .surveySource(request.source())
+                    .querySourceStatus(request.source())
                     .thenCompose(evidence -> stageDataChange(request, context, report, evidence)));
   }
 

@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures the rows of a backfill or load before it begins, and reserves the memory of loads. */
 final class MemoryAdmission {
-  private final Leader leader;
+  private final LeaderContext leader;
   private final MemoryLedger ledger;
   private final RowMeasurer measurer;
 
-  MemoryAdmission(Leader leader, MemoryLedger ledger) {
+  MemoryAdmission(LeaderContext leader, MemoryLedger ledger) {
     this.leader = leader;
     this.ledger = ledger;
     measurer = new RowMeasurer(leader);
@@ -70,7 +70,10 @@ final class MemoryAdmission {
     return measureViews(editor, viewsBySourceId, /* evaluateViews= */ true);
   }
 
-  /** Takes one source at a time, so that only one sample is held. */
+  /**
+   * Returns the memory that {@code viewsBySourceId} would need. The sources are measured
+   * sequentially, so that only one row sample is in memory.
+   */
   private CompletableFuture<MemoryReport> measureViews(
       CatalogEditor editor,
       Map<Integer, Map<String, ViewDefinition>> viewsBySourceId,
@@ -218,7 +221,10 @@ final class MemoryAdmission {
             });
   }
 
-  /** Returns the mean size of a loaded event in one grouping, in which an expired one has none. */
+  /**
+   * Returns the mean table size of {@code rows} in {@code grouping}. A row that has expired by
+   * {@code nowMicros} counts as 0 bytes.
+   */
   private static double measureRetainedBytes(
       SourceGeneration grouping, List<RowMeasurer.Row> rows, long nowMicros) {
     long floorMicros = grouping.getRetentionFloorMicros(nowMicros);

@@ -50,14 +50,14 @@ final class MemoryLedger {
     long activeNanos;
   }
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
   private final Map<Integer, Double> sourceRowBytes = new HashMap<>();
   private final SortedMap<Integer, Long> backfilledRowCounts = new TreeMap<>();
   private final Map<String, Measurement> viewMeasurements = new HashMap<>();
   private final Map<LoadId, Reservation> reservationsByLoad = new LinkedHashMap<>();
 
-  MemoryLedger(Leader leader) {
+  MemoryLedger(LeaderContext leader) {
     this.leader = leader;
     leader.stateMachine.listReservations().forEach(this::addReservation);
   }
@@ -134,7 +134,7 @@ final class MemoryLedger {
     return leader.execute(
         Operation.fromEdit(edit).allowDuringRestore(),
         leader.createEmptyEvidence(),
-        Leader.INTERNAL,
+        LeaderContext.INTERNAL,
         "");
   }
 

@@ -22,14 +22,14 @@ final class RecentReads {
   private RecentReads() {}
 
   /** Unless the deletion is forced, it fails if the reads of any store node are unknown. */
-  static CompletableFuture<Evidence> surveyDeployment(
-      Leader leader, AdminRequest.DeleteDeployment request) {
+  static CompletableFuture<Evidence> queryDeployment(
+      LeaderContext leader, AdminRequest.DeleteDeployment request) {
     String name = request.deployment();
     Evidence evidence = leader.createEmptyEvidence();
     if (request.force() || !leader.host.getImage().deployments().containsKey(name)) {
       return CompletableFuture.completedFuture(evidence);
     }
-    RegistryMessage.StatusRequest question =
+    RegistryMessage.StatusRequest statusRequest =
         new RegistryMessage.StatusRequest(
             0,
             List.of(),
@@ -44,7 +44,7 @@ final class RecentReads {
             null,
             false,
             false);
-    SurveyTotals totals = new SurveyTotals(Map.of());
+    StatusTotals totals = new StatusTotals(Map.of());
     Map<String, NodeInfo> answeredNodes = new HashMap<>();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();
     for (NodeInfo node : leader.host.getImage().nodes().values()) {
@@ -53,7 +53,7 @@ final class RecentReads {
         replies.add(reply);
         leader.host.requestStatus(
             node.id(),
-            question,
+            statusRequest,
             status -> {
               if (status != null) {
                 totals.addStatus(status);
@@ -75,7 +75,7 @@ final class RecentReads {
   }
 
   private static void checkNodes(
-      Leader leader, String deployment, Map<String, NodeInfo> answeredNodes) {
+      LeaderContext leader, String deployment, Map<String, NodeInfo> answeredNodes) {
     // A node can serve reads under its lease after it was declared failed.
     Instant start =
         Timestamps.toInstant(leader.host.getClusterTimeMicros() - RolloutManager.RECENT_READ_MICROS)

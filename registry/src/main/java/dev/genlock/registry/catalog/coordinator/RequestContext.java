@@ -19,7 +19,7 @@ final class RequestContext {
   final AdminOptions options;
   final RequestHandler<?> handler;
   final LeaderServices services;
-  final Leader leader;
+  final LeaderContext leader;
 
   RequestContext(AdminRequest<?> request, AdminOptions options, LeaderServices services) {
     this.request = request;
@@ -95,7 +95,7 @@ final class RequestContext {
   }
 
   /** Yields the store nodes' reports on the unretired generations of the source {@code name}. */
-  CompletableFuture<Evidence> surveySource(String name) {
-    return services.monitor.surveySources(leader.createEditor().listGroupingIds(name));
+  CompletableFuture<Evidence> querySourceStatus(String name) {
+    return services.monitor.querySourceStatuses(leader.createEditor().listGroupingIds(name));
   }
 }

@@ -35,7 +35,7 @@ final class RequestHandler<R extends AdminRequest<?>> {
     /** It is accepted while a restore is unfinished. */
     ALLOWED_DURING_RESTORE,
     /** Its saved reply says nothing about a restored cluster, so a restore drops it. */
-    CONCERNS_NODES,
+    MEMBERSHIP_OPERATION,
     /** It is idempotent and frequent, so its key is ignored instead of evicting others. */
     IDEMPOTENT,
     /** A refusal may quote entity keys or rows, which the log must not hold. */
@@ -155,7 +155,7 @@ final class RequestHandler<R extends AdminRequest<?>> {
   /** Returns {@code action} as an operation with this handler's traits. */
   Operation createOperation(Function<CommandContext, Object> action) {
     return new Operation(
-        action, hasTrait(Trait.ALLOWED_DURING_RESTORE), hasTrait(Trait.CONCERNS_NODES));
+        action, hasTrait(Trait.ALLOWED_DURING_RESTORE), hasTrait(Trait.MEMBERSHIP_OPERATION));
   }
 
   /** Yields the caller's reply, given the one that is saved under its idempotency key. */

@@ -43,7 +43,7 @@ final class RolloutHandlers {
         RequestHandler.forChange(AdminRequest.DeleteDeployment.class)
             .setPreparation(
                 (request, context) ->
-                    RecentReads.surveyDeployment(context.leader, request)
+                    RecentReads.queryDeployment(context.leader, request)
                         .thenCompose(context::commit))
             .setEdit(
                 (request, command) ->
@@ -78,7 +78,10 @@ final class RolloutHandlers {
                 .thenApply(AdminCodec::encodeChangeReply));
   }
 
-  /** A rollback that follows an automatic one unawares would undo a second promotion. */
+  /**
+   * Commits {@code request}. A rollback is refused if the route histories no longer equal {@code
+   * histories}: after a concurrent automatic rollback it would undo a second promotion.
+   */
   private static CompletableFuture<byte[]> commitRollout(
       AdminRequest.Rollout request,
       RequestContext context,
@@ -151,7 +154,7 @@ final class RolloutHandlers {
               deployment ->
                   histories.put(deployment.name(), editor.getRouteHistory(deployment.name())));
       return new ComparisonWait.Round(
-          new ShardSurvey.Scope(
+          new ShardStatusQuery.Scope(
               plan.getNeededSourceIds(),
               plan.getNeededViewIds(),
               true,
@@ -163,7 +166,7 @@ final class RolloutHandlers {
     } catch (GenlockException e) {
       // The state machine refuses it too, unless its idempotency key has a reply already.
       return new ComparisonWait.Round(
-          new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(), null),
+          new ShardStatusQuery.Scope(List.of(), List.of(), false, true, List.of(), null),
           (_, _) -> List.of());
     }
   }

@@ -56,7 +56,7 @@ final class RowMeasurer {
   @SuppressWarnings("ArrayRecordComponent")
   record Row(byte[] key, byte[] value) {}
 
-  private final Leader leader;
+  private final LeaderContext leader;
 
   /** By source id. Concurrent requests share one sample. */
   private final Map<Integer, CompletableFuture<List<Row>>> pendingSamples = new HashMap<>();
@@ -65,7 +65,7 @@ final class RowMeasurer {
   private final Map<ViewDefinition, List<Long>> columnIdsByView =
       new MapMaker().weakKeys().makeMap();
 
-  RowMeasurer(Leader leader) {
+  RowMeasurer(LeaderContext leader) {
     this.leader = leader;
   }
 

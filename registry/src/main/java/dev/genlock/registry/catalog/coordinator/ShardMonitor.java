@@ -37,11 +37,11 @@ final class ShardMonitor {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000L;
   private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final MemoryLedger ledger;
 
   /** The keyspaces whose sources are being surveyed, with the survey that is due afterwards. */
-  private final Map<Set<Integer>, SourceSurvey> nextSurveys = new HashMap<>();
+  private final Map<Set<Integer>, SourceStatusQuery> nextQueries = new HashMap<>();
 
   /** The epoch of the last seal of a reshard whose survey is committed. */
   private long recordedSealEpoch;
@@ -50,21 +50,21 @@ final class ShardMonitor {
   private Set<Integer> watchedIds = Set.of();
   private long watchedEpoch;
 
-  private static final class SourceSurvey {
+  private static final class SourceStatusQuery {
     final Set<Integer> sourceIds = new TreeSet<>();
     final CompletableFuture<Evidence> result = new CompletableFuture<>();
     boolean requested;
   }
 
-  ShardMonitor(Leader leader, MemoryLedger ledger) {
+  ShardMonitor(LeaderContext leader, MemoryLedger ledger) {
     this.ledger = ledger;
     this.leader = leader;
     leader.host.getLoop().execute(this::poll);
   }
 
   /** Asks once. The evidence omits what is not covered. */
-  CompletableFuture<Evidence> survey(ShardSurvey.Scope scope) {
-    return ShardSurvey.run(leader, scope)
+  CompletableFuture<Evidence> queryStatus(ShardStatusQuery.Scope scope) {
+    return ShardStatusQuery.run(leader, scope)
         .thenApply(
             evidence -> {
               ledger.recordSizes(evidence);
@@ -73,8 +73,8 @@ final class ShardMonitor {
   }
 
   /** Asks until every shard is covered, long enough to outlast a planned change of primary. */
-  CompletableFuture<Evidence> surveyWithRetries(ShardSurvey.Scope scope) {
-    return surveyUntil(scope, leader.host.getLoop().getNanoTime() + RETRY_TIMEOUT_NANOS);
+  CompletableFuture<Evidence> queryStatusWithRetries(ShardStatusQuery.Scope scope) {
+    return queryStatusUntil(scope, leader.host.getLoop().getNanoTime() + RETRY_TIMEOUT_NANOS);
   }
 
   /**
@@ -92,37 +92,37 @@ final class ShardMonitor {
   }
 
   /**
-   * Like {@link #surveyWithRetries}. The requests that arrive while a survey of the same keyspaces
-   * is running share the next one, because each survey asks every primary.
+   * Like {@link #queryStatusWithRetries}. The requests that arrive while a survey of the same
+   * keyspaces is running share the next one, because each survey asks every primary.
    */
-  CompletableFuture<Evidence> surveySources(List<Integer> sourceIds) {
+  CompletableFuture<Evidence> querySourceStatuses(List<Integer> sourceIds) {
     Set<Integer> keyspaceIds =
         sourceIds.stream()
             .map(leader.host.getImage().sources()::get)
             .filter(Objects::nonNull)
             .map(SourceGeneration::keyspaceId)
             .collect(Collectors.toSet());
-    boolean running = nextSurveys.containsKey(keyspaceIds);
-    SourceSurvey next = nextSurveys.computeIfAbsent(keyspaceIds, _ -> new SourceSurvey());
+    boolean running = nextQueries.containsKey(keyspaceIds);
+    SourceStatusQuery next = nextQueries.computeIfAbsent(keyspaceIds, _ -> new SourceStatusQuery());
     next.sourceIds.addAll(sourceIds);
     next.requested = true;
     if (!running) {
-      startNextSurvey(keyspaceIds);
+      startNextQuery(keyspaceIds);
     }
     return next.result.thenApply(evidence -> evidence.retainSources(sourceIds));
   }
 
-  private void startNextSurvey(Set<Integer> keyspaceIds) {
-    SourceSurvey next = Objects.requireNonNull(nextSurveys.remove(keyspaceIds));
+  private void startNextQuery(Set<Integer> keyspaceIds) {
+    SourceStatusQuery next = Objects.requireNonNull(nextQueries.remove(keyspaceIds));
     if (!next.requested) {
       return;
     }
-    nextSurveys.put(keyspaceIds, new SourceSurvey());
+    nextQueries.put(keyspaceIds, new SourceStatusQuery());
     var _ =
-        surveyWithRetries(ShardSurvey.Scope.ofSources(List.copyOf(next.sourceIds)))
+        queryStatusWithRetries(ShardStatusQuery.Scope.ofSources(List.copyOf(next.sourceIds)))
             .whenComplete(
                 (evidence, failure) -> {
-                  startNextSurvey(keyspaceIds);
+                  startNextQuery(keyspaceIds);
                   if (failure == null) {
                     next.result.complete(evidence);
                   } else {
@@ -150,7 +150,7 @@ final class ShardMonitor {
                                 List.of(),
                                 List.of(),
                                 ComparisonEvidence.NONE),
-                            Leader.INTERNAL,
+                            LeaderContext.INTERNAL,
                             "")
                         .thenApply(_ -> !leader.isClosed()));
   }
@@ -170,7 +170,7 @@ final class ShardMonitor {
               .map(SourceGeneration::id)
               .toList();
       var _ =
-          survey(ShardSurvey.Scope.ofSources(sourceIds))
+          queryStatus(ShardStatusQuery.Scope.ofSources(sourceIds))
               .thenCompose(
                   evidence ->
                       recordEvidence(evidence)
@@ -187,9 +187,10 @@ final class ShardMonitor {
     return recordedSealEpoch == sealEpoch;
   }
 
-  private CompletableFuture<Evidence> surveyUntil(ShardSurvey.Scope scope, long deadlineNanos) {
+  private CompletableFuture<Evidence> queryStatusUntil(
+      ShardStatusQuery.Scope scope, long deadlineNanos) {
     EventLoop loop = leader.host.getLoop();
-    return survey(scope)
+    return queryStatus(scope)
         .thenCompose(
             evidence -> {
               if (evidence.uncoveredShardIds().isEmpty()
@@ -197,7 +198,7 @@ final class ShardMonitor {
                 return CompletableFuture.completedFuture(evidence);
               }
               return awaitDelay(RETRY_INTERVAL_NANOS)
-                  .thenCompose(_ -> surveyUntil(scope, deadlineNanos));
+                  .thenCompose(_ -> queryStatusUntil(scope, deadlineNanos));
             });
   }
 
@@ -211,15 +212,15 @@ final class ShardMonitor {
             .map(ViewGeneration::id)
             .toList();
 
-    ShardSurvey.Scope scope =
-        new ShardSurvey.Scope(null, backfillingIds, false, false, List.of(), List.of());
+    ShardStatusQuery.Scope scope =
+        new ShardStatusQuery.Scope(null, backfillingIds, false, false, List.of(), List.of());
     var _ =
         planWatchedComparisons()
-            .thenCompose(comparisons -> survey(scope.withComparisons(comparisons)))
+            .thenCompose(comparisons -> queryStatus(scope.withComparisons(comparisons)))
             .thenCompose(this::recordEvidence)
             .whenComplete(
                 (_, failure) -> {
-                  Leader.logDefect("cannot record the progress of sources", failure);
+                  LeaderContext.logDefect("cannot record the progress of sources", failure);
                   leader.host.getLoop().schedule(getPollIntervalNanos(), this::poll);
                 });
   }

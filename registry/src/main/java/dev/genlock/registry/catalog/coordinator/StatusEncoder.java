@@ -84,20 +84,7 @@ final class StatusEncoder {
       StatusReply.Deployment deployment,
       List<StatusReply.AdmittedManifest> manifests,
       List<String> rollbackGenerations) {
-    return new StatusReply.Deployment(
-        deployment.name(),
-        deployment.activeManifest(),
-        manifests,
-        deployment.canRollBack(),
-        deployment.rollbackManifest(),
-        rollbackGenerations,
-        deployment.rollbackRefusals(),
-        deployment.reads(),
-        deployment.readsByManifest(),
-        deployment.activeModel(),
-        deployment.rollbackModel(),
-        deployment.watch(),
-        deployment.logSample());
+    return deployment.with().manifests(manifests).rollbackGenerations(rollbackGenerations).build();
   }
 
   private static StatusReply replaceLists(
@@ -105,15 +92,11 @@ final class StatusEncoder {
       List<StatusReply.Source> sources,
       List<StatusReply.Deployment> deployments,
       String omission) {
-    return new StatusReply(
-            status.epoch(),
-            status.clusterTime(),
-            sources,
-            status.views(),
-            deployments,
-            status.cluster(),
-            status.warnings(),
-            status.reads())
+    return status
+        .with()
+        .sources(sources)
+        .deployments(deployments)
+        .build()
         .withAddedWarnings(
             List.of("the status is too large, so it omits " + omission + " to see them"));
   }

@@ -35,15 +35,15 @@ final class StatusHandlers {
     Set<Integer> watchedIds = context.services.monitor.getWatchedIds();
     return context
         .runOnCurrentState(editor -> StatusReporter.createScope(editor, request, watchedIds))
-        .thenCompose(scope -> surveyStatus(context, scope))
+        .thenCompose(scope -> queryClusterStatus(context, scope))
         .thenCompose(evidence -> encodeStatus(request, context, evidence));
   }
 
   /** Asks again if the reports change a baseline, and with it the comparisons. */
-  private static CompletableFuture<Evidence> surveyStatus(
-      RequestContext context, ShardSurvey.Scope scope) {
+  private static CompletableFuture<Evidence> queryClusterStatus(
+      RequestContext context, ShardStatusQuery.Scope scope) {
     ShardMonitor monitor = context.services.monitor;
-    CompletableFuture<Evidence> first = monitor.survey(scope);
+    CompletableFuture<Evidence> first = monitor.queryStatus(scope);
     if (scope.comparisons().requests().isEmpty()) {
       return first;
     }
@@ -57,12 +57,12 @@ final class StatusHandlers {
                           new ComparisonPlanner(editor)
                               .planComparisons(scope.comparisons().targetIds()));
                     }))
-        .thenCompose(updated -> updated.equals(scope) ? first : monitor.survey(updated));
+        .thenCompose(updated -> updated.equals(scope) ? first : monitor.queryStatus(updated));
   }
 
   private static CompletableFuture<byte[]> encodeStatus(
       AdminRequest.GetStatus request, RequestContext context, Evidence evidence) {
-    Leader leader = context.leader;
+    LeaderContext leader = context.leader;
     CatalogEditor editor = leader.createEditor();
     NodesReply nodes = leader.host.describeNodes();
     List<String> warnings = new ArrayList<>(context.services.erasures.listWarnings());

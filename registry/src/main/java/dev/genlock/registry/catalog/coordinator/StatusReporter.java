@@ -72,12 +72,12 @@ final class StatusReporter {
   }
 
   /** Returns the survey that {@code request} needs. Its cost is multiplied by the node count. */
-  static ShardSurvey.Scope createScope(
+  static ShardStatusQuery.Scope createScope(
       CatalogEditor editor, AdminRequest.GetStatus request, Set<Integer> watchedIds) {
     ComparisonPlanner comparisons = new ComparisonPlanner(editor);
     List<String> deployments = request.deployments();
     if (deployments == null) {
-      return new ShardSurvey.Scope(null, null, false, true, null, null)
+      return new ShardStatusQuery.Scope(null, null, false, true, null, null)
           .withComparisons(comparisons.planComparisons(comparisons.listWatchedIds()));
     }
     Set<Integer> sourceIds = new TreeSet<>(selectIds(editor.sources, request.sources()));
@@ -101,7 +101,7 @@ final class StatusReporter {
         // describeDeployment reports this refusal, which needs no evidence.
       }
     }
-    return new ShardSurvey.Scope(
+    return new ShardStatusQuery.Scope(
         List.copyOf(sourceIds),
         List.copyOf(viewIds),
         false,
@@ -175,15 +175,7 @@ final class StatusReporter {
               .getOrDefault(new GenerationName(generation.name(), generation.generation()), 0);
       long byteCount = isView ? getViewReport(id).byteCount() : getSourceReport(id).byteCount();
       freedBytes += generation.retired() ? byteCount : 0;
-      generations.add(
-          new GarbageReply.Generation(
-              generation.kind(),
-              generation.name(),
-              generation.generation(),
-              byteCount,
-              lastReads.get(id),
-              generation.retired(),
-              generation.pinnedBy()));
+      generations.add(generation.with().byteCount(byteCount).lastRead(lastReads.get(id)).build());
     }
     return new GarbageReply(
         reply.epoch(),

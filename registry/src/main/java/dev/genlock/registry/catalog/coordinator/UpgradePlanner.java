@@ -16,8 +16,8 @@ final class UpgradePlanner {
   private UpgradePlanner() {}
 
   /**
-   * Returns the highest version that all nodes support. Refuses if a node's versions are unknown,
-   * or if some nodes keep the others at the current one.
+   * Returns the highest cluster version that all nodes of {@code host} support. Throws if the
+   * versions of a node are unknown, or if only some nodes support a version above the current one.
    */
   static int selectVersion(CatalogHost host) {
     int currentVersion = host.getImage().clusterVersion();

@@ -8,7 +8,7 @@ import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.catalog.machine.Operation;
 import dev.genlock.registry.catalog.rollout.KeyGate;
-import dev.genlock.registry.catalog.rollout.WatchJudge;
+import dev.genlock.registry.catalog.rollout.WatchEvaluator;
 import dev.genlock.registry.catalog.rollout.WatchManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
@@ -23,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Drives the watches of promotions. A new leader finds each watch's state in the image, and the
- * counts on the store nodes. It misses only those of store processes that have ended.
+ * counts on the store nodes. It misses those of store processes that have ended. Such a watch
+ * cannot pass, and runs for its whole duration again from the last start or failure of a store
+ * node, so that an outage cannot use up its time.
  */
 final class WatchMonitor {
   private static final long POLL_INTERVAL_NANOS = MissingValueCounts.REPORT_INTERVAL_NANOS;
@@ -35,15 +37,21 @@ final class WatchMonitor {
   private static final long RETRY_DELAY_NANOS = 2_000_000_000L;
 
   private final LeaderServices services;
-  private final Leader leader;
-  private final WatchCounts counts = new WatchCounts();
+  private final LeaderContext leader;
+  private final WatchCounts counts;
 
   /** The deployments with a running attempt, each with the epoch of its watch. */
   private final Set<Map.Entry<String, Long>> runningRollbacks = new HashSet<>();
 
+  /** The store processes at the last poll, and the time of the first poll that saw them. */
+  private long storeDigest = PromotionWatch.UNKNOWN_STORES;
+
+  private long storeChangeMicros;
+
   WatchMonitor(LeaderServices services) {
     this.services = services;
     leader = services.leader;
+    counts = new WatchCounts(leader.host.getImage());
   }
 
   /** Polls until the term ends. */
@@ -58,55 +66,64 @@ final class WatchMonitor {
       return;
     }
     var _ =
-        judgeWatches()
+        evaluateWatches()
             .thenRun(this::startRollbacks)
             .whenComplete(
                 (_, failure) -> {
-                  Leader.logDefect("cannot advance the watches of promotions", failure);
+                  LeaderContext.logDefect("cannot advance the watches of promotions", failure);
                   schedulePoll();
                 });
   }
 
-  private CompletableFuture<?> judgeWatches() {
+  private CompletableFuture<?> evaluateWatches() {
     List<Deployment> deployments = listDeployments(PromotionWatch.State.WATCHING);
     counts.retainWatches(deployments);
     if (deployments.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     CatalogEditor editor = leader.createEditor();
+    long digest =
+        PromotionWatch.computeStoreDigest(leader.host.getImage().nodes().values(), NodeInfo::live);
+    if (digest != storeDigest) {
+      storeDigest = digest;
+      storeChangeMicros = editor.nowMicros;
+    }
     return collectCounts()
         .thenCompose(
             isComplete ->
-                leader.runInBackground(
-                    () -> listVerdicts(editor, deployments, counts.computeTotals(), isComplete)))
+                leader.runInBackground(() -> listChanges(editor, deployments, isComplete)))
         .thenCompose(
-            verdicts ->
-                verdicts.isEmpty()
+            changes ->
+                changes.isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : leader.execute(
                         Operation.fromEdit(
-                            command -> WatchManager.recordVerdicts(command.editor, verdicts)),
+                            command -> WatchManager.recordChanges(command.editor, changes)),
                         leader.createEmptyEvidence(),
-                        Leader.INTERNAL,
+                        LeaderContext.INTERNAL,
                         ""));
   }
 
   /** {@code editor} is from before the store nodes were asked. */
-  private static List<WatchJudge.Verdict> listVerdicts(
-      CatalogEditor editor,
-      List<Deployment> deployments,
-      Map<RouteKey, MissingValueCounts> counts,
-      boolean isComplete) {
-    List<WatchJudge.Verdict> verdicts = new ArrayList<>();
+  private List<WatchEvaluator.Change> listChanges(
+      CatalogEditor editor, List<Deployment> deployments, boolean isComplete) {
+    Map<RouteKey, MissingValueCounts> totals = counts.computeTotals();
+    List<WatchEvaluator.Change> changes = new ArrayList<>();
     for (Deployment deployment : deployments) {
-      long endMicros = Objects.requireNonNull(deployment.watch()).endMicros();
-      boolean isFinal = isComplete && editor.nowMicros >= endMicros + REPORT_DELAY_MICROS;
-      WatchJudge.Verdict verdict = WatchJudge.judgeWatch(editor, deployment, counts, isFinal);
-      if (verdict != null) {
-        verdicts.add(verdict);
+      PromotionWatch watch = Objects.requireNonNull(deployment.watch());
+      boolean isFinal = isComplete && editor.nowMicros >= watch.endMicros() + REPORT_DELAY_MICROS;
+      WatchEvaluator.Verdict verdict =
+          WatchEvaluator.evaluateWatch(editor, deployment, totals, isFinal);
+      boolean mayLackCounts = counts.mayLackCounts(watch);
+      boolean isExceeded = verdict != null && verdict.state() == PromotionWatch.State.ROLLING_BACK;
+      long endMicros = storeChangeMicros + watch.durationMicros();
+      if (isComplete && mayLackCounts && !isExceeded && endMicros > watch.endMicros()) {
+        changes.add(new WatchEvaluator.Extension(deployment.name(), watch.epoch(), endMicros));
+      } else if (verdict != null) {
+        changes.add(mayLackCounts ? verdict.allowForLostCounts() : verdict);
       }
     }
-    return verdicts;
+    return changes;
   }
 
   /** Updates {@link #counts}, and yields whether all live store nodes answered. */
@@ -146,7 +163,8 @@ final class WatchMonitor {
 
   private void startRollback(long epoch, List<String> names) {
     RequestContext context =
-        new RequestContext(WatchManager.createRollback(names, epoch), Leader.INTERNAL, services);
+        new RequestContext(
+            WatchManager.createRollback(names, epoch), LeaderContext.INTERNAL, services);
     Operation rollback =
         Operation.fromEdit(
             command ->
@@ -158,7 +176,7 @@ final class WatchMonitor {
                 evidence -> context.commitAction(rollback.action(), evidence.withRoutes(List.of())))
             .whenComplete(
                 (_, failure) -> {
-                  Leader.logDefect("cannot advance the watches of promotions", failure);
+                  LeaderContext.logDefect("cannot advance the watches of promotions", failure);
                   leader
                       .host
                       .getLoop()

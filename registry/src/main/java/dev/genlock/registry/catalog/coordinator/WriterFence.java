@@ -25,14 +25,14 @@ final class WriterFence {
 
   private record WriterKey(GenerationName source, @Nullable String writer) {}
 
-  private final Leader leader;
+  private final LeaderContext leader;
   private final Map<WriterKey, Integer> uncommittedCounts = new HashMap<>();
   private final Set<String> polledNodeIds = new HashSet<>();
 
   /** The epoch of each shard's established primary. A later primary has a later image. */
   private final Map<Integer, Long> epochsByShardId = new HashMap<>();
 
-  WriterFence(Leader leader) {
+  WriterFence(LeaderContext leader) {
     this.leader = leader;
   }
 

@@ -54,7 +54,10 @@ final class WriterHandlers {
         new GenerationName(request.source(), request.generation()), writer, context::commit);
   }
 
-  /** The request is its own idempotency key, which is valid only for its caller. */
+  /**
+   * Commits {@code request} with its key hash qualified by the caller. That hash serves as the
+   * idempotency key, which is valid only for the caller that sent it.
+   */
   private static CompletableFuture<byte[]> prepareWrite(
       AdminRequest.RecordWrite request, RequestContext context) {
     AdminRequest.RecordWrite qualified =
@@ -65,7 +68,7 @@ final class WriterHandlers {
             request.rowsHash(),
             request.createdMicros(),
             request.correctionToken());
-    return new RequestContext(qualified, Leader.INTERNAL, context.services).commit();
+    return new RequestContext(qualified, LeaderContext.INTERNAL, context.services).commit();
   }
 
   private static CreatedTimeReply findWrite(

@@ -9,6 +9,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.profile.ValueRules;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -113,6 +114,7 @@ public final class DataChangeManager {
     if (!(maxDeleteFraction >= 0 && maxDeleteFraction <= 1)) {
       throw invalidArgument("max_delete_fraction is " + maxDeleteFraction + "; expected 0 to 1");
     }
+    ValueRules.checkMaxNullFraction("max_null_fraction", request.maxNullFraction());
     long asOfMicros = computeAsOfMicros(editor, source, asOf, request.newestEventTime());
     RetentionRules.clearUnusedFloors(editor, request.source(), asOfMicros, evidence);
     String missingWrites =
@@ -125,7 +127,12 @@ public final class DataChangeManager {
     List<DataChange.Part> parts = new ArrayList<>();
     for (int fedId : editor.listFedIds(source)) {
       rowCounts.put(fedId, request.rowCount());
-      parts.add(stageVersion(editor, fedId, number, asOfMicros, DataVersion.State.LOADING));
+      int sampleSize =
+          request.valuesChecked()
+              ? 0
+              : ReplaceValueCheck.computeSampleSize(editor, editor.getSource(fedId));
+      parts.add(
+          stageVersion(editor, fedId, number, asOfMicros, DataVersion.State.LOADING, sampleSize));
     }
     new MemoryEstimator(editor, report)
         .addKeys(rowCounts)
@@ -147,7 +154,8 @@ public final class DataChangeManager {
                 .toList(),
             request.files().size(),
             null,
-            request.completeSince()));
+            request.completeSince(),
+            request.maxNullFraction()));
   }
 
   /**
@@ -197,7 +205,8 @@ public final class DataChangeManager {
                       sourceId,
                       archived.number(),
                       archived.asOfMicros(),
-                      DataVersion.State.MERGING));
+                      DataVersion.State.MERGING,
+                      0));
             });
     memory.checkFits("the rollback of " + editor.getSourceName(source.id()));
     return createChange(editor, caller, parts, null);
@@ -210,21 +219,27 @@ public final class DataChangeManager {
       DataChange.@Nullable Load load) {
     DataVersion first = editor.getSource(parts.getFirst().sourceId()).findStagedVersion();
     return new DataChange(
-        Objects.requireNonNull(first).tableId(), caller, List.copyOf(parts), load);
+        Objects.requireNonNull(first).tableId(), caller, List.copyOf(parts), load, List.of());
   }
 
   private static DataChange.Part stageVersion(
-      CatalogEditor editor, int sourceId, int number, long asOfMicros, DataVersion.State state) {
+      CatalogEditor editor,
+      int sourceId,
+      int number,
+      long asOfMicros,
+      DataVersion.State state,
+      int sampleSize) {
     SourceGeneration source = editor.getSource(sourceId);
     List<DataVersion> versions = new ArrayList<>(source.dataVersions());
     versions.add(
         new DataVersion(
-            number,
-            editor.allocateTableId(),
-            asOfMicros,
-            state,
-            editor.image.getNextEpoch(),
-            Long.MIN_VALUE));
+                number,
+                editor.allocateTableId(),
+                asOfMicros,
+                state,
+                editor.image.getNextEpoch(),
+                Long.MIN_VALUE)
+            .withSampleSize(sampleSize));
     editor.image.sources.put(source.withDataVersions(versions));
     return new DataChange.Part(
         sourceId,
@@ -250,13 +265,9 @@ public final class DataChangeManager {
             part.sourceId(),
             version ->
                 version.state().isStaged()
-                    ? new DataVersion(
-                        version.number(),
-                        version.tableId(),
-                        version.asOfMicros(),
-                        DataVersion.State.MERGING,
-                        editor.image.getNextEpoch(),
-                        freshAfterMicros)
+                    ? version
+                        .withState(DataVersion.State.MERGING, editor.image.getNextEpoch())
+                        .withFreshAfterMicros(freshAfterMicros)
                     : version);
       }
       DataChange.Load load = Objects.requireNonNull(change.load()).withRowCount(request.rowCount());
@@ -264,7 +275,7 @@ public final class DataChangeManager {
           request.source(),
           history ->
               history.withPending(
-                  new DataChange(change.id(), change.caller(), change.parts(), load)));
+                  new DataChange(change.id(), change.caller(), change.parts(), load, List.of())));
     }
     return describeChange(editor, request.source(), request.changeId());
   }

@@ -5,6 +5,7 @@ import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.profile.VersionProfile;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
@@ -35,7 +36,11 @@ public final class DataSwitcher {
 
   /** The counts of {@link NodeMessage.DataVersionReady}, summed over the shards. */
   public record Totals(
-      long freshRowCount, long deletedFreshRowCount, long deletedRowCount, long keptRowCount) {}
+      long freshRowCount,
+      long deletedFreshRowCount,
+      long deletedRowCount,
+      long keptRowCount,
+      VersionProfile profile) {}
 
   private DataSwitcher() {}
 
@@ -97,16 +102,31 @@ public final class DataSwitcher {
       parts.add(
           new DataChange.Part(
               part.sourceId(),
-              new DataChangeReply.Generation(
-                  summary.source(),
-                  summary.version(),
-                  summary.replacedVersion(),
-                  summary.asOf(),
-                  totals.deletedRowCount(),
-                  totals.keptRowCount())));
+              summary
+                  .with()
+                  .deletedRowCount(totals.deletedRowCount())
+                  .keptRowCount(totals.keptRowCount())
+                  .build()));
+    }
+    List<VersionProfile> profiles =
+        parts.stream()
+            .map(part -> Objects.requireNonNull(reports.totals().get(part.sourceId())).profile())
+            .toList();
+    String valueRefusal =
+        load == null
+            ? null
+            : ReplaceValueCheck.findRefusalReason(
+                load, profiles, parts.getFirst().summary().keptRowCount());
+    if (valueRefusal != null) {
+      DataChangeManager.failChange(
+          editor, reports.source(), change.id(), new Refusal(ErrorCode.CONFLICT, valueRefusal));
+      return;
     }
     DataHistory history =
-        editor.getDataHistory(reports.source()).withPending(change.withParts(parts));
+        editor
+            .getDataHistory(reports.source())
+            .withPending(
+                change.withParts(parts).withWarnings(ReplaceValueCheck.listWarnings(profiles)));
     for (DataChange.Part part : parts) {
       int sourceId = part.sourceId();
       int replacedNumber = part.summary().replacedVersion();
@@ -190,7 +210,8 @@ public final class DataSwitcher {
     }
     recordInHistory(editor, change);
     GenerationManager.markWaitingViewsReady(editor);
-    List<String> warnings = new ArrayList<>(RollbackTargets.listWarnings(editor, change));
+    List<String> warnings = new ArrayList<>(change.warnings());
+    warnings.addAll(RollbackTargets.listWarnings(editor, change));
     warnings.addAll(
         SourceManager.listContinuityWarnings(editor, change.parts().getFirst().sourceId()));
     DataChangeReply result =

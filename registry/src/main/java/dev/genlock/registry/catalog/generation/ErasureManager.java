@@ -150,9 +150,10 @@ public final class ErasureManager {
   }
 
   /**
-   * Makes the erasures that followed a backup remove its rows whatever their dates. Their times
-   * cover only the rows that the cluster still held, and the backup may have later ones of a source
-   * that was retired since.
+   * Returns {@code records} with {@code coversStoredRows} cleared in each erasure that is dated
+   * after {@code backupEndMicros} and is not in {@code backupRecords}, so that it removes the
+   * backup's rows regardless of their times. An erasure's time covers only the rows that the
+   * cluster held, but the backup may have later rows of a source that was retired since.
    */
   public static List<Erasure> extendToBackupRows(
       List<Erasure> records, List<Erasure> backupRecords, long backupEndMicros) {

@@ -106,7 +106,10 @@ public final class FeatureUsage {
         : Collections.nCopies(editor.getFeatureView(viewId).features().size(), 0L);
   }
 
-  /** The route of a manifest that was revoked since is unknown, and taken to be the trained one. */
+  /**
+   * Returns the view ids of the route in {@code use}. If its manifest has been revoked since, the
+   * route is unknown, and the manifest's trained generations are assumed.
+   */
   private List<Integer> listViewIds(NodeStatus.RouteUse use) {
     Deployment deployment = editor.image.deployments.find(use.deployment());
     Route route = deployment == null ? null : deployment.findRoute(use.manifestId());

@@ -12,7 +12,10 @@ import java.util.List;
 public final class LayoutPins {
   private LayoutPins() {}
 
-  /** Also lifts the suspension of reshards that follows a cancellation. */
+  /**
+   * Sets the pin of the keyspace in {@code request}. A pinned shard count also ends the suspension
+   * of reshards that follows a cancellation.
+   */
   public static void pinLayout(CatalogEditor editor, AdminRequest.PinKeyspace request) {
     Keyspace keyspace = editor.image.keyspaces.find(request.keyspaceId());
     if (keyspace == null) {
@@ -24,14 +27,11 @@ public final class LayoutPins {
       ShardAllocator.checkShardCount(pin.shardCount());
     }
     editor.image.keyspaces.put(
-        new Keyspace(
-            keyspace.id(),
-            keyspace.entities(),
-            keyspace.shardIds(),
-            keyspace.reshard(),
-            pin.shardCount() == null ? keyspace.cancelledReshard() : null,
-            pin.equals(Keyspace.Pin.NONE) ? null : pin,
-            keyspace.forcedRecoveryEpoch()));
+        keyspace
+            .with()
+            .cancelledReshard(pin.shardCount() == null ? keyspace.cancelledReshard() : null)
+            .pin(pin.equals(Keyspace.Pin.NONE) ? null : pin)
+            .build());
     editor.recordChange(
         "pin keyspace", "keyspace " + keyspace.id() + ": " + pin.describe(), List.of());
   }

@@ -61,7 +61,7 @@ public final class ReshardManager {
     Reshard.Cancellation earlier = keyspace.cancelledReshard();
     if (earlier != null) {
       editor.image.keyspaces.put(
-          keyspace.withCancelledReshard(
+          keyspace.withReshardCancellation(
               new Reshard.Cancellation(earlier.shardCount(), REQUESTED, sumMemoryLimits(editor))));
     } else if (reshard == null || reshard.phase() == Reshard.Phase.SWITCHED) {
       throw new GenlockException(
@@ -88,9 +88,9 @@ public final class ReshardManager {
   }
 
   /**
-   * Gives up an unavailable shard whose rows the other shards of a reshard hold too, and returns
-   * whether it did. Recovering such a shard would lose those rows, because nothing copies them
-   * again.
+   * Removes shard {@code shardId} from a reshard if it has no primary and the reshard's other
+   * shards also hold its rows, and returns true in that case. A forced recovery of the shard would
+   * lose those rows, because no later step copies them again.
    */
   public static boolean abandonShard(CatalogEditor editor, int shardId) {
     Roster roster = editor.image.rosters.find(shardId);
@@ -152,7 +152,7 @@ public final class ReshardManager {
       long memoryLimitBytes) {
     reshard.idleShardIds().forEach(editor.image.rosters::remove);
     editor.image.keyspaces.put(
-        keyspace.withCancelledReshard(
+        keyspace.withReshardCancellation(
             new Reshard.Cancellation(reshard.idleShardIds().size(), reason, memoryLimitBytes)));
     recordCancellation(editor, keyspace, reason);
   }

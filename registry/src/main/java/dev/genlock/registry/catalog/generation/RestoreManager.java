@@ -4,9 +4,11 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -199,7 +201,13 @@ public final class RestoreManager {
               ? view.withState(GenerationState.BACKFILLING, editor.image.getNextEpoch())
               : view);
     }
-    backup.image().deployments().values().forEach(editor.image.deployments::put);
+    for (Deployment deployment : backup.image().deployments().values()) {
+      PromotionWatch watch = deployment.findActiveWatch();
+      editor.image.deployments.put(
+          watch == null
+              ? deployment
+              : deployment.withWatch(watch.withStoreDigest(PromotionWatch.UNKNOWN_STORES)));
+    }
 
     prepareSources(editor, request);
     editor.recordChange("begin restore", "backup " + request.backupId(), List.of());

@@ -35,7 +35,7 @@ final class RetentionRules {
     if (redefined.getRetentionFloorMicros(nowMicros) >= floorMicros) {
       return redefined;
     }
-    return redefined.withExpiredBeforeMicros(floorMicros);
+    return redefined.withRowsExpiredBefore(floorMicros);
   }
 
   /**

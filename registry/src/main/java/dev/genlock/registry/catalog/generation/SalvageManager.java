@@ -122,7 +122,11 @@ public final class SalvageManager {
     }
   }
 
-  /** A view that the catalog has as READY says nothing about a load that was required later. */
+  /**
+   * Marks the initial loads in {@code layout.loadedSourceIds()} as complete, except for sources
+   * that have a READY view in the catalog. For those, the load in {@code layout} may predate one
+   * that was required later.
+   */
   private static void adoptInitialLoads(CatalogEditor editor, ClusterLayout layout) {
     Set<Integer> loadedIds = new TreeSet<>(layout.loadedSourceIds());
     editor.image.views.getAll().values().stream()
@@ -168,7 +172,11 @@ public final class SalvageManager {
     }
   }
 
-  /** The writers' positions are ahead of such rows, so no replay brings them back. */
+  /**
+   * Records a gap in each source generation of {@code image} whose keyspace lost rows, such as in
+   * {@code incompleteShardIds}. The writers' checkpoints follow those rows, so no replay restores
+   * them.
+   */
   private static void recordLostWrites(
       CatalogEditor editor,
       ClusterImage image,

@@ -17,50 +17,50 @@ import org.jspecify.annotations.Nullable;
 /** Restarts a shard from the replica that the leader has found, and names what that lacks. */
 public final class ShardRecoveryManager {
   /** The process that holds the newest log. A cache loses it when it stops. */
-  public record Survivor(Roster.Reader process, ReplicaReport report) {}
+  public record RecoveryReplica(Roster.Reader process, ReplicaReport report) {}
 
   private ShardRecoveryManager() {}
 
   /**
-   * Records the losses of a shard that continues from {@code survivor}, and describes them.
+   * Records the losses of a shard that continues from {@code recoveryReplica}, and describes them.
    *
-   * @param survivor null if no live node holds an entry of the shard
+   * @param recoveryReplica null if no live node holds an entry of the shard
    * @param discardsUntrackedRows whether to continue although the shard loses all rows of a source
    */
   public static List<String> recordLosses(
       CatalogEditor editor,
       int shardId,
-      @Nullable Survivor survivor,
+      @Nullable RecoveryReplica recoveryReplica,
       boolean discardsUntrackedRows) {
     SourceManager.recordDataLoss(editor, shardId);
     int keyspaceId = Objects.requireNonNull(editor.image.rosters.find(shardId)).keyspaceId();
     editor.image.keyspaces.put(
         Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId))
-            .withForcedRecovery(editor.image.getNextEpoch()));
+            .withForcedRecoveryEpoch(editor.image.getNextEpoch()));
     List<SourceGeneration> sources =
         editor.image.sources.getAll().values().stream()
             .filter(source -> source.keyspaceId() == keyspaceId)
             .toList();
     List<String> losses = new ArrayList<>();
-    if (survivor == null || survivor.report().timeMicros() == 0) {
+    if (recoveryReplica == null || recoveryReplica.report().timeMicros() == 0) {
       losses.add("no live node holds a row of shard %d, so it restarts empty".formatted(shardId));
     } else {
       losses.add(
           "shard %d continues from the replica on %s; writes after %s are lost"
               .formatted(
                   shardId,
-                  survivor.process().nodeId(),
-                  Timestamps.format(survivor.report().timeMicros())));
+                  recoveryReplica.process().nodeId(),
+                  Timestamps.format(recoveryReplica.report().timeMicros())));
       for (SourceGeneration source : sources) {
         String name = editor.getSourceName(source.id());
-        Integer outdatedId = survivor.report().outdatedVersionIds().get(source.id());
+        Integer outdatedId = recoveryReplica.report().outdatedVersionIds().get(source.id());
         if (outdatedId != null) {
           losses.add(
               "the replica missed a replace load or rollback of %s, so the shard lacks that data version's rows, and may serve older ones"
                   .formatted(name));
           if (source.isUntrackedVersion(outdatedId)) {
             if (!discardsUntrackedRows) {
-              throw createUntrackedVersionError(shardId, survivor, name);
+              throw createUntrackedVersionError(shardId, recoveryReplica, name);
             }
             losses.add(
                 "the replica's data version of %s may be an undone load, so the shard discards its rows of that source"
@@ -68,7 +68,7 @@ public final class ShardRecoveryManager {
           }
         }
         boolean hasArchives =
-            survivor.report().hasDisk()
+            recoveryReplica.report().hasDisk()
                 && (outdatedId == null || outdatedId == getLastReplacedId(source));
         if (!hasArchives && removeArchivedVersions(editor, source)) {
           losses.add(
@@ -88,14 +88,14 @@ public final class ShardRecoveryManager {
   }
 
   private static GenlockException createUntrackedVersionError(
-      int shardId, Survivor survivor, String sourceName) {
+      int shardId, RecoveryReplica recoveryReplica, String sourceName) {
     return new GenlockException(
         ErrorCode.CONFLICT,
         ("the newest replica of shard %d, on %s, holds a data version of %s that may be an undone"
                 + " load, and the registry no longer has its record. Start a node with a newer"
                 + " replica, or pass --discard-untracked-rows (discard_untracked_rows over HTTP)"
                 + " and then load a current snapshot of that source with --mode replace")
-            .formatted(shardId, survivor.process().nodeId(), sourceName));
+            .formatted(shardId, recoveryReplica.process().nodeId(), sourceName));
   }
 
   /** Returns the table id of the version that the newest sealed one replaces, or 0. */
@@ -107,7 +107,10 @@ public final class ShardRecoveryManager {
     return archived.isEmpty() ? 0 : archived.getLast().tableId();
   }
 
-  /** A rollback to one would omit the shard's rows. Returns whether the source had any. */
+  /**
+   * Removes the archived data versions of {@code source}, and returns true if it had any. A
+   * rollback to such a version would omit the recovered shard's rows.
+   */
   private static boolean removeArchivedVersions(CatalogEditor editor, SourceGeneration source) {
     DataVersion staged = source.findStagedVersion();
     List<DataVersion> archived = new ArrayList<>(DataVersionManager.listArchivedVersions(source));

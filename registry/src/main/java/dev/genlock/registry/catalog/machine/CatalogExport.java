@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogExport {
   private static final byte FORMAT_VERSION = 3;
 
-  /** {@code version2ErasureIds} is null except in a converted backup of cluster version 3. */
+  /** {@code version2ErasureIds} is null except in a converted backup of release 0.3.0. */
   record Content(
       long timeMicros,
       ImageDelta image,

@@ -84,7 +84,7 @@ public final class CatalogStateMachine {
    * loop, so it reads the state only from {@code commandHost}.
    */
   public byte[] executeCommand(
-      Command command, CommandHost commandHost, ImageEditor image, long nowMicros) {
+      PreparedCommand command, CommandHost commandHost, ImageEditor image, long nowMicros) {
     checkEvidenceAge(command, nowMicros);
     CatalogTables tables = commandHost.getCatalogTables();
     String key = command.options().idempotencyKey();
@@ -111,14 +111,14 @@ public final class CatalogStateMachine {
 
   /** Returns the encoded reply that a command would get now, and changes nothing. */
   public byte[] previewCommand(
-      Command command, ClusterImage image, long nowMicros, Consumer<CatalogEditor> setUp) {
+      PreparedCommand command, ClusterImage image, long nowMicros, Consumer<CatalogEditor> setUp) {
     CommandContext context =
         createContext(command, host.createCommandHost(), new ImageEditor(image), nowMicros, true);
     setUp.accept(context.editor);
     return AdminCodec.encodeReply(executeOperation(command, context));
   }
 
-  private static Object executeOperation(Command command, CommandContext context) {
+  private static Object executeOperation(PreparedCommand command, CommandContext context) {
     CatalogEditor editor = context.editor;
     command.options().checkExpectedEpoch(editor.getEpoch());
     if (!command.operation().isAllowedDuringRestore()) {
@@ -129,7 +129,11 @@ public final class CatalogStateMachine {
   }
 
   private CommandContext createContext(
-      Command command, CommandHost commandHost, ImageEditor image, long nowMicros, boolean dryRun) {
+      PreparedCommand command,
+      CommandHost commandHost,
+      ImageEditor image,
+      long nowMicros,
+      boolean dryRun) {
     CatalogEditor editor =
         new CatalogEditor(
             commandHost.getCatalogTables().state(),
@@ -142,7 +146,7 @@ public final class CatalogStateMachine {
 
   private CatalogTables saveReply(
       CatalogTables tables,
-      Command command,
+      PreparedCommand command,
       long nowMicros,
       byte[] reply,
       @Nullable Refusal refusal) {
@@ -157,11 +161,11 @@ public final class CatalogStateMachine {
             nowMicros,
             reply,
             refusal,
-            command.operation().concernsNodes());
+            command.operation().isMembershipOperation());
     return tables.withReplies(tables.replies().withEntries(List.of(saved)));
   }
 
-  private static void checkEvidenceAge(Command command, long nowMicros) {
+  private static void checkEvidenceAge(PreparedCommand command, long nowMicros) {
     long ageMicros = nowMicros - command.evidence().gatheredMicros();
     if (ageMicros > MAX_COMMAND_AGE_MICROS) {
       throw new GenlockException(

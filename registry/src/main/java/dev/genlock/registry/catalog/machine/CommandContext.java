@@ -30,7 +30,10 @@ public final class CommandContext {
   private PSortedMap<LoadReservation.LoadId, LoadReservation> reservations;
 
   CommandContext(
-      Command command, CatalogEditor editor, CommandHost host, BackupDecoder backupDecoder) {
+      PreparedCommand command,
+      CatalogEditor editor,
+      CommandHost host,
+      BackupDecoder backupDecoder) {
     this.editor = editor;
     this.host = host;
     this.backupDecoder = backupDecoder;

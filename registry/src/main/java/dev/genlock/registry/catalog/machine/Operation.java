@@ -8,12 +8,12 @@ import java.util.function.Function;
  *
  * @param action returns the reply or throws the refusal. It may run more than once, and off the
  *     event loop, so it may use only its {@link CommandContext} and values that nothing changes.
- * @param concernsNodes whether its saved reply says nothing about a restored cluster
+ * @param isMembershipOperation whether its saved reply says nothing about a restored cluster
  */
 public record Operation(
     Function<CommandContext, Object> action,
     boolean isAllowedDuringRestore,
-    boolean concernsNodes) {
+    boolean isMembershipOperation) {
 
   /** Returns an operation whose reply is only the epoch. An unfinished restore refuses it. */
   public static Operation fromEdit(Consumer<CommandContext> edit) {
@@ -27,6 +27,6 @@ public record Operation(
   }
 
   public Operation allowDuringRestore() {
-    return new Operation(action, true, concernsNodes);
+    return new Operation(action, true, isMembershipOperation);
   }
 }

@@ -110,18 +110,13 @@ public final class SalvagedCatalog {
         clusterId,
         new BackupCatalog(
             history.isEmpty() ? forkMicros : Timestamps.toMicros(history.getLast().time()),
-            new ClusterImage(
-                history.isEmpty() ? 0 : history.getLast().epoch(),
-                image.clusterVersion(),
-                image.keyspaces(),
-                image.sources(),
-                image.views(),
-                image.deployments(),
-                image.nodes(),
-                ClusterImage.EMPTY.rosters(),
-                image.erasures(),
-                ClusterImage.EMPTY.delegateTerms(),
-                ClusterImage.EMPTY.cells()),
+            image
+                .with()
+                .epoch(history.isEmpty() ? 0 : history.getLast().epoch())
+                .rosters(ClusterImage.EMPTY.rosters())
+                .delegateTerms(ClusterImage.EMPTY.delegateTerms())
+                .cells(ClusterImage.EMPTY.cells())
+                .build(),
             catalog.state(),
             history,
             catalog.retryRecords(),

@@ -35,8 +35,9 @@ public final class ComparisonPlanner {
   }
 
   /**
-   * Returns the source generations that are compared before any command asks: those that a rollback
-   * would route to, and those of the active routes, which the next promotion makes such targets.
+   * Returns the ids of the source generations that are compared in the background: each
+   * deployment's rollback targets, and the sources of its active routes, which become rollback
+   * targets at the next promotion.
    */
   public Set<Integer> listWatchedIds() {
     Set<Integer> ids = new TreeSet<>();

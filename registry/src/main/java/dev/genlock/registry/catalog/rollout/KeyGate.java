@@ -130,7 +130,7 @@ public final class KeyGate {
                   .formatted(target.definition().name()),
               RefusalReason.COMPARISON_PENDING));
     } else if (!requests.isEmpty()) {
-      refusals.addAll(judgeResult(target));
+      refusals.addAll(evaluateResult(target));
     }
     return refusals;
   }
@@ -139,7 +139,7 @@ public final class KeyGate {
     return List.of(new Refusal(ErrorCode.UNAVAILABLE, message));
   }
 
-  private List<Refusal> judgeResult(SourceGeneration target) {
+  private List<Refusal> evaluateResult(SourceGeneration target) {
     GenerationComparison.Result result =
         Objects.requireNonNull(reports.get(target.id())).comparison();
     GenerationComparison.MissedRow missed = result.missedRow();
@@ -209,7 +209,7 @@ public final class KeyGate {
     return createRefusal(
         RefusalReason.KEYS_MISSED,
         target,
-        "is lagging (rule 4): the %s generation %d holds rows that it missed, such as one of %s"
+        "has missed updates (rule 4): the %s generation %d holds rows that it missed, such as one of %s"
             .formatted(
                 otherId < target.id() ? "older" : "newer",
                 editor.sources.get(otherId).name().number(),
@@ -227,17 +227,16 @@ public final class KeyGate {
       RefusalReason reason,
       SourceGeneration target,
       String problem,
-      String firstRemedy,
+      String firstHint,
       long untilMicros) {
     return new Refusal(
         ErrorCode.GENERATION_NOT_MAINTAINED,
-        ("source %1$s %2$s; %3$srun 'genlock load %1$s FILES --mode replace --as-of TIME' with a current snapshot,"
-                + " or, if nothing is missing, 'genlock source declare-complete %1$s --until %4$s --reason TEXT'")
+        "source %1$s %2$s; %3$srun 'genlock load %1$s FILES --mode replace --as-of TIME' with a current snapshot, or, %4$s"
             .formatted(
                 editor.getWholeSourceName(target.id()),
                 problem,
-                firstRemedy,
-                Timestamps.format(untilMicros)),
+                firstHint,
+                getContinuity(target).formatDeclaration(untilMicros)),
         reason);
   }
 

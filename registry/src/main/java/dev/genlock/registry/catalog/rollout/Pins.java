@@ -48,10 +48,10 @@ public final class Pins {
               .forEach(reasons -> reasons.add(formatReason));
         }
       }
-      Rewinder rewinder = new Rewinder(editor, deployment);
-      if (rewinder.remembersRevokedManifest() && rewinder.rewindToPreviousRoute()) {
-        long endMicros = rewinder.getReplacedMicros() + editor.rollbackWindowMicros;
-        Route target = rewinder.getDeployment(false).findActiveRoute();
+      RollbackPlanner rollbackPlanner = new RollbackPlanner(editor, deployment);
+      if (rollbackPlanner.remembersRevokedManifest() && rollbackPlanner.rollBackToPreviousRoute()) {
+        long endMicros = rollbackPlanner.getReplacedMicros() + editor.rollbackWindowMicros;
+        Route target = rollbackPlanner.getDeployment(false).findActiveRoute();
         if (target != null
             && editor.nowMicros < endMicros
             && deployment.findRoute(target.manifestId()) == null) {

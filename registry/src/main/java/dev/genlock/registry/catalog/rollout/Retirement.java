@@ -48,7 +48,11 @@ public final class Retirement {
     }
   }
 
-  /** A newer generation that has no baseline yet needs no row from before the one that it gets. */
+  /**
+   * Returns true if the rows of {@code other} can show that {@code target} missed a write. An older
+   * {@code other} counts only once {@code target} has a baseline, because {@code target} needs no
+   * row that precedes its baseline.
+   */
   private boolean isEvidence(SourceGeneration target, SourceGeneration other) {
     return ComparisonPlanner.isSeparate(target, other)
         && (other.id() > target.id()

@@ -46,7 +46,7 @@ public final class RolloutManager {
       for (Route route : deployment.routes()) {
         StoredManifest manifest = editor.getManifest(route.manifestId());
         if (!manifest.admitted()) {
-          editor.manifests = editor.manifests.plus(manifest.id(), manifest.withAdmitted());
+          editor.manifests = editor.manifests.plus(manifest.id(), manifest.withAdmitted(true));
         }
         uses.add(new RolloutReply.ManifestUse(manifest.id(), true, 0));
       }

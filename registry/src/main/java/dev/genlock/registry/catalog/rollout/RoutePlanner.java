@@ -197,19 +197,19 @@ public final class RoutePlanner {
         names,
         name -> {
           Deployment before = editor.getDeployment(name);
-          Rewinder rewinder = new Rewinder(editor, before);
+          RollbackPlanner rollbackPlanner = new RollbackPlanner(editor, before);
           if (to != null && EPOCH_SYNTAX.matcher(to).matches()) {
-            rewinder.rewindToEpoch(Long.parseLong(to));
+            rollbackPlanner.rollBackToEpoch(Long.parseLong(to));
           } else if (to != null) {
-            rewinder.rewindToManifest(editor.getManifest(to).id());
+            rollbackPlanner.rollBackToManifest(editor.getManifest(to).id());
           } else if (epoch != null) {
-            rewinder.undoPromotion(epoch);
-          } else if (!rewinder.rewindToPreviousRoute()) {
+            rollbackPlanner.undoPromotion(epoch);
+          } else if (!rollbackPlanner.rollBackToPreviousRoute()) {
             throw new GenlockException(
                 ErrorCode.CONFLICT, "deployment " + name + " has no earlier route to roll back to");
           }
-          Deployment after = rewinder.getDeployment(request.revoke());
-          RouteHistory history = rewinder.getHistory();
+          Deployment after = rollbackPlanner.getDeployment(request.revoke());
+          RouteHistory history = rollbackPlanner.getHistory();
           if (history.steps().size() < editor.getRouteHistory(name).steps().size()) {
             after = after.withWatch(null);
           }

@@ -25,15 +25,14 @@ public final class WatchManager {
 
   private WatchManager() {}
 
-  public static void recordVerdicts(CatalogEditor editor, List<WatchJudge.Verdict> verdicts) {
+  public static void recordChanges(CatalogEditor editor, List<WatchEvaluator.Change> changes) {
     List<String> names = new ArrayList<>();
-    for (WatchJudge.Verdict verdict : verdicts) {
+    for (WatchEvaluator.Change change : changes) {
       PromotionWatch watch =
-          findWatch(editor, verdict.deployment(), verdict.epoch(), PromotionWatch.State.WATCHING);
+          findWatch(editor, change.deployment(), change.epoch(), PromotionWatch.State.WATCHING);
       if (watch != null) {
-        putWatch(
-            editor, verdict.deployment(), watch.withVerdict(verdict.state(), verdict.finding()));
-        names.add(verdict.deployment());
+        putWatch(editor, change.deployment(), change.applyTo(watch));
+        names.add(change.deployment());
       }
     }
     recordStates(editor, names);

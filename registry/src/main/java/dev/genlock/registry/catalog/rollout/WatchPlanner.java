@@ -6,6 +6,7 @@ import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.row.Timestamps;
@@ -73,8 +74,10 @@ final class WatchPlanner {
         : new PromotionWatch(
             editor.image.getNextEpoch(),
             editor.nowMicros + TimeUnit.MICROSECONDS.convert(duration),
+            TimeUnit.MICROSECONDS.convert(duration),
             Objects.requireNonNull(request.maxMissingFraction()),
             manifestIds,
+            PromotionWatch.computeStoreDigest(editor.image.nodes.getAll().values(), NodeInfo::live),
             PromotionWatch.State.WATCHING,
             null,
             null);

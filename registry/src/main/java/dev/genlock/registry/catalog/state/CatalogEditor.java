@@ -72,7 +72,7 @@ public final class CatalogEditor {
   /** History entries from a backup, which precede {@link #getChanges}. */
   public List<HistoryReply.Entry> restoredHistory = List.of();
 
-  /** Those of a restored backup. */
+  /** The retry records that a restore took from its backup. */
   public RetryRecords restoredRetryRecords = RetryRecords.EMPTY;
 
   /** The feature masks of routes by manifest and view ids, which many deployments may share. */

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.admin.DataChangeReply;
 import java.time.Instant;
 import java.util.List;
@@ -17,8 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param id the table id of the version that it staged in the requested generation
  * @param parts one for each generation that it changes, the requested one first
  * @param load null for a rollback
+ * @param warnings those of the value checks, once it is SWITCHING
  */
-public record DataChange(int id, String caller, List<Part> parts, @Nullable Load load) {
+public record DataChange(
+    int id,
+    String caller,
+    List<Part> parts,
+    @Nullable Load load,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+  public DataChange {
+    warnings = warnings == null ? List.of() : List.copyOf(warnings);
+  }
+
   /** The change of one source generation. */
   public record Part(int sourceId, DataChangeReply.Generation summary) {}
 
@@ -30,6 +41,7 @@ public record DataChange(int id, String caller, List<Part> parts, @Nullable Load
    * @param rowCount null until the rows are all saved
    * @param completeSince from when it holds every event of an event source, or null
    */
+  @Copyable
   public record Load(
       int sourceId,
       long timeMicros,
@@ -40,25 +52,16 @@ public record DataChange(int id, String caller, List<Part> parts, @Nullable Load
       List<String> files,
       int fileCount,
       @Nullable Long rowCount,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince) {
-
-    public Load withRowCount(long newRowCount) {
-      return new Load(
-          sourceId,
-          timeMicros,
-          caller,
-          asOf,
-          newestEventTime,
-          maxDeleteFraction,
-          files,
-          fileCount,
-          newRowCount,
-          completeSince);
-    }
-  }
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxNullFraction)
+      implements DataChangeLoadBuilder.With {}
 
   public DataChange withParts(List<Part> newParts) {
-    return new DataChange(id, caller, List.copyOf(newParts), load);
+    return new DataChange(id, caller, List.copyOf(newParts), load, warnings);
+  }
+
+  public DataChange withWarnings(List<String> newWarnings) {
+    return new DataChange(id, caller, parts, load, newWarnings);
   }
 
   /** Returns the staged version of each part. All have the same state and {@code stateEpoch}. */

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.state;
 
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.control.NodeStatus;
 import java.util.List;
 
@@ -10,13 +11,15 @@ import java.util.List;
  * @param gatheredMicros the cluster time before the first question
  * @param uncoveredShardIds the shards whose primaries did not answer
  */
+@Copyable
 public record Evidence(
     long gatheredMicros,
     List<NodeStatus.Source> sources,
     List<NodeStatus.View> views,
     List<NodeStatus.RouteUse> routes,
     List<Integer> uncoveredShardIds,
-    ComparisonEvidence comparisons) {
+    ComparisonEvidence comparisons)
+    implements EvidenceBuilder.With {
 
   public static Evidence createEmpty(long nowMicros) {
     return new Evidence(
@@ -40,35 +43,13 @@ public record Evidence(
             .formatted(generationName, Messages.formatList(uncoveredShardIds));
   }
 
-  /** Returns the report of a source generation, which is empty if it is not listed. */
-  public NodeStatus.Source getSource(int sourceId) {
-    return sources.stream()
-        .filter(source -> source.sourceId() == sourceId)
-        .findFirst()
-        .orElseGet(() -> NodeStatus.Source.createEmpty(sourceId));
-  }
-
   public Evidence retainSources(List<Integer> sourceIds) {
-    return new Evidence(
-        gatheredMicros,
-        sources.stream().filter(source -> sourceIds.contains(source.sourceId())).toList(),
-        views,
-        routes,
-        uncoveredShardIds,
-        comparisons);
-  }
-
-  public Evidence withRoutes(List<NodeStatus.RouteUse> newRoutes) {
-    return new Evidence(gatheredMicros, sources, views, newRoutes, uncoveredShardIds, comparisons);
+    return withSources(
+        sources.stream().filter(source -> sourceIds.contains(source.sourceId())).toList());
   }
 
   public Evidence withComparisonStart(ComparisonEvidence.Start start) {
-    return new Evidence(
-        gatheredMicros,
-        sources,
-        views,
-        routes,
-        uncoveredShardIds,
+    return withComparisons(
         new ComparisonEvidence(comparisons.targetIds(), comparisons.requests(), start));
   }
 }

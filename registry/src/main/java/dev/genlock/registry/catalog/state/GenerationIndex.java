@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.state;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.record.Copyable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +21,15 @@ import org.pcollections.TreePMap;
  *     so that no number is given twice
  * @param currentIds for each name, the generation that was applied last
  */
+@Copyable
 public record GenerationIndex(
     String kind,
     PSortedMap<Integer, GenerationRecord> byId,
     PSortedMap<GenerationName, Integer> allIds,
     PSortedMap<GenerationName, Integer> unretiredIds,
     PSortedMap<String, Integer> unretiredIdsByFingerprint,
-    PSortedMap<String, Integer> currentIds) {
+    PSortedMap<String, Integer> currentIds)
+    implements GenerationIndexBuilder.With {
 
   private static final int REMOVED_ID = 0;
 
@@ -136,47 +139,32 @@ public record GenerationIndex(
   }
 
   public GenerationIndex withCurrent(int id) {
-    return new GenerationIndex(
-        kind,
-        byId,
-        allIds,
-        unretiredIds,
-        unretiredIdsByFingerprint,
-        currentIds.plus(get(id).name().name(), id));
+    return withCurrentIds(currentIds.plus(get(id).name().name(), id));
   }
 
   public GenerationIndex withRetired(int id) {
     GenerationRecord generation = get(id);
-    return new GenerationIndex(
-        kind,
-        byId,
-        allIds,
-        unretiredIds.minus(generation.name()),
-        unretiredIdsByFingerprint.minus(generation.fingerprint()),
-        currentIds);
+    return with()
+        .unretiredIds(unretiredIds.minus(generation.name()))
+        .unretiredIdsByFingerprint(unretiredIdsByFingerprint.minus(generation.fingerprint()))
+        .build();
   }
 
   /** Reduces a retired generation to its name and fingerprint. */
   public GenerationIndex withoutDefinition(int id) {
     String name = get(id).name().name();
-    return new GenerationIndex(
-        kind,
-        byId.plus(id, get(id).withoutDefinition()),
-        allIds,
-        unretiredIds,
-        unretiredIdsByFingerprint,
-        Objects.equals(currentIds.get(name), id) ? currentIds.minus(name) : currentIds);
+    return with()
+        .byId(byId.plus(id, get(id).withoutDefinition()))
+        .currentIds(Objects.equals(currentIds.get(name), id) ? currentIds.minus(name) : currentIds)
+        .build();
   }
 
   /** Removes the record of a retired generation. */
   public GenerationIndex withoutRecord(int id) {
-    return new GenerationIndex(
-            kind,
-            byId.minus(id),
-            allIds,
-            unretiredIds,
-            unretiredIdsByFingerprint,
-            withoutDefinition(id).currentIds())
+    return with()
+        .byId(byId.minus(id))
+        .currentIds(withoutDefinition(id).currentIds())
+        .build()
         .withRemovedName(get(id).name());
   }
 
@@ -190,8 +178,7 @@ public record GenerationIndex(
     if (next != null && next.getValue() == REMOVED_ID) {
       ids = ids.minus(name);
     }
-    return new GenerationIndex(
-        kind, byId, ids, unretiredIds, unretiredIdsByFingerprint, currentIds);
+    return withAllIds(ids);
   }
 
   private static PSortedMap<GenerationName, Integer> selectName(

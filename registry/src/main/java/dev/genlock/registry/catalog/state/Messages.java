@@ -17,20 +17,21 @@ public final class Messages {
   }
 
   /**
-   * Throws one exception that names each reason, if there is any. Its code and reason are those of
-   * the first refusal that a retry cannot resolve, or else of the first.
+   * Throws one exception with the messages of all {@code refusals}, unless the list is empty. Its
+   * code and reason come from the first refusal that is not retryable, or else from the first
+   * refusal.
    */
   public static void throwIfRefused(List<Refusal> refusals) {
     if (refusals.isEmpty()) {
       return;
     }
-    Refusal decisive =
+    Refusal primaryRefusal =
         refusals.stream()
             .filter(refusal -> !refusal.code().isRetryable())
             .findFirst()
             .orElse(refusals.getFirst());
     List<String> reasons = refusals.stream().map(Refusal::message).distinct().toList();
-    throw decisive.withMessage(join(reasons, "\n", MAX_REASON_COUNT)).toException();
+    throw primaryRefusal.withMessage(join(reasons, "\n", MAX_REASON_COUNT)).toException();
   }
 
   private static String join(Collection<?> items, String separator, int limit) {

@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.record.Copyable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,6 +27,7 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
    *     if there are none.
    * @param activeModel the model version that was active, or null
    */
+  @Copyable
   public record Step(
       long epoch,
       long timeMicros,
@@ -33,7 +35,8 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
       List<Route> otherRoutes,
       boolean abandoned,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> abandonedManifestIds,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String activeModel)
+      implements RouteHistoryStepBuilder.With {
     /** Returns whether a rollback has left {@code otherRoute}. */
     public boolean isAbandoned(Route otherRoute) {
       return abandonedManifestIds != null && abandonedManifestIds.contains(otherRoute.manifestId());
@@ -72,16 +75,14 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
               .map(Route::manifestId)
               .toList();
       newSteps.add(
-          new Step(
-              step.epoch(),
-              step.timeMicros(),
-              route,
-              step.otherRoutes(),
-              step.abandoned()
-                  || (route != null && isAbandoned.test(route))
-                  || isModelAbandoned.test(step),
-              abandonedIds.isEmpty() ? null : abandonedIds,
-              step.activeModel()));
+          step.with()
+              .activeRoute(route)
+              .abandoned(
+                  step.abandoned()
+                      || (route != null && isAbandoned.test(route))
+                      || isModelAbandoned.test(step))
+              .abandonedManifestIds(abandonedIds.isEmpty() ? null : abandonedIds)
+              .build());
     }
     return new RouteHistory(deployment, List.copyOf(newSteps), forgottenEpoch);
   }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply to the first change with an idempotency key, or its refusal.
  *
- * @param concernsNodes true for a change of nodes or shards, which no backup holds; from cluster
- *     version 3
+ * @param concernsNodes true for a change of nodes or shards, which no backup holds; false in every
+ *     reply that predates the upgrade to release 0.3.0
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record SavedReply(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import dev.genlock.core.heap.RetainedSize;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param admitted whether any deployment has ever admitted it
  * @param requestViews each has one generation, and its inputs among {@code views}
  */
+@Copyable
 public record StoredManifest(
     String id,
     PackedValue features,
     List<Binding> views,
     long createdMicros,
     boolean admitted,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Binding> requestViews) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Binding> requestViews)
+    implements StoredManifestBuilder.With {
 
   /** Most manifests of a catalog bind the same views in the same way. */
   private static final Interner<Binding> BINDINGS = Interners.newWeakInterner();
@@ -46,13 +49,5 @@ public record StoredManifest(
   /** Returns the accepted generations of all bindings. */
   public List<Integer> listViewIds() {
     return listBindings().stream().flatMap(binding -> binding.viewIds().stream()).toList();
-  }
-
-  public StoredManifest withAdmitted() {
-    return new StoredManifest(id, features, views, createdMicros, true, requestViews);
-  }
-
-  public StoredManifest withCreatedMicros(long newCreatedMicros) {
-    return new StoredManifest(id, features, views, newCreatedMicros, admitted, requestViews);
   }
 }

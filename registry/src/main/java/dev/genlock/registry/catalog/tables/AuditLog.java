@@ -111,15 +111,11 @@ public record AuditLog(
             .limit(request.limit() == 0 ? DEFAULT_LIMIT : request.limit())
             .map(
                 entry ->
-                    new HistoryReply.Entry(
-                        entry.epoch(),
-                        entry.time(),
-                        entry.caller(),
-                        entry.action(),
-                        subject == null ? entry.summary() : formatSummary(entry, subject),
-                        entry.subjects(),
-                        null,
-                        entry.subjectKinds()))
+                    entry
+                        .with()
+                        .summary(subject == null ? entry.summary() : formatSummary(entry, subject))
+                        .manifestIndexes(null)
+                        .build())
             .toList());
   }
 

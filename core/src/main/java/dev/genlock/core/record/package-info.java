@@ -1,0 +1,5 @@
+/** The compile-time generation of copy methods for records. */
+@NullMarked
+package dev.genlock.core.record;
+
+import org.jspecify.annotations.NullMarked;

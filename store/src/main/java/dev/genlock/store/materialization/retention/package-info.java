@@ -1,0 +1,5 @@
+/** Removes expired and erased rows. */
+@NullMarked
+package dev.genlock.store.materialization.retention;
+
+import org.jspecify.annotations.NullMarked;

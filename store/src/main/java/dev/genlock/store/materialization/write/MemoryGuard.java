@@ -1,0 +1,185 @@
+package dev.genlock.store.materialization.write;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.MemoryLimits;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.materialization.row.Write;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.table.Table;
+import dev.genlock.store.table.TableFactory;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides what a node may still store. Background work stops first. At the limit, streams can still
+ * overwrite and delete rows, because that takes no more memory.
+ */
+public final class MemoryGuard {
+  /** Tombstones of absent keys, and trailers, may exceed the limit by this factor. */
+  private static final double TOMBSTONE_FRACTION = 1.05;
+
+  /** The end of the memory is kept for the sources that take less than this fraction of it. */
+  private static final double SMALL_SOURCE_FRACTION = 0.03;
+
+  private static final byte[] NO_OUTPUT = new byte[0];
+
+  private final String nodeId;
+  private final LongSupplier usedBytes;
+  private final LongSupplier reclaimableBytes;
+  private final IntToLongFunction getSourceBytes;
+  private final long limitBytes;
+
+  /** {@code getSourceBytes} gives the size of a source generation in all replicas of the node. */
+  public MemoryGuard(
+      String nodeId,
+      LongSupplier usedBytes,
+      LongSupplier reclaimableBytes,
+      IntToLongFunction getSourceBytes,
+      long limitBytes) {
+    this.getSourceBytes = getSourceBytes;
+    this.nodeId = nodeId;
+    this.usedBytes = usedBytes;
+    this.reclaimableBytes = reclaimableBytes;
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Guards {@code tables} as if no compaction were running. Its second copy is at most one table,
+   * and can begin on a full node anyway.
+   */
+  public static MemoryGuard create(
+      String nodeId,
+      TableFactory tables,
+      LongSupplier backfillingBytes,
+      IntToLongFunction getSourceBytes,
+      long limitBytes) {
+    return new MemoryGuard(
+        nodeId,
+        () -> tables.getUsedBytes() - tables.getDuplicateBytes(),
+        () -> estimateReclaimableBytes(tables, backfillingBytes.getAsLong()),
+        getSourceBytes,
+        limitBytes);
+  }
+
+  static long estimateReclaimableBytes(TableFactory tables, long backfillingBytes) {
+    return tables.estimateReclaimableBytes() - tables.getDuplicateBytes() + backfillingBytes;
+  }
+
+  /** Returns a guard that also counts the tables of the node's other shard loops. */
+  MemoryGuard addOtherLoops(
+      LongSupplier otherUsedBytes,
+      LongSupplier otherReclaimableBytes,
+      IntToLongFunction getOtherSourceBytes) {
+    return new MemoryGuard(
+        nodeId,
+        () -> usedBytes.getAsLong() + otherUsedBytes.getAsLong(),
+        () -> reclaimableBytes.getAsLong() + otherReclaimableBytes.getAsLong(),
+        sourceId ->
+            getSourceBytes.applyAsLong(sourceId) + getOtherSourceBytes.applyAsLong(sourceId),
+        limitBytes);
+  }
+
+  public boolean allowsBackgroundWork() {
+    return usedBytes.getAsLong() < MemoryLimits.BACKGROUND_FRACTION * limitBytes;
+  }
+
+  public GenlockException createBackgroundFailure() {
+    return new GenlockException(
+        ErrorCode.INSUFFICIENT_MEMORY,
+        "the tables of node %s use %d of %d bytes, and the last %.0f%% are reserved for streams; add nodes or retire generations"
+            .formatted(
+                nodeId,
+                usedBytes.getAsLong(),
+                limitBytes,
+                100 * (1 - MemoryLimits.BACKGROUND_FRACTION)));
+  }
+
+  /** Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}. */
+  public void checkWrite(ShardState state, ClientRequest.Write write) {
+    if (allowsBackgroundWork()) {
+      return;
+    }
+    boolean isLoad =
+        switch (write.kind()) {
+          case PUSH, SESSION, OVERWRITE -> false;
+          case LOAD, RESTORE -> true;
+          case REPLACE -> throw createBackgroundFailure();
+        };
+    if ((isLoad || isFullBeyondTimeout())
+        && needsMemory(state, new RowBlockReader(write.rows()), _ -> true)) {
+      throw isLoad
+          ? createBackgroundFailure()
+          : new GenlockException(
+              ErrorCode.INSUFFICIENT_MEMORY,
+              "the tables of node %s have reached its memory limit; add nodes, retire generations or set a retention"
+                  .formatted(nodeId));
+    }
+    if (usedBytes.getAsLong() >= (1 - SMALL_SOURCE_FRACTION) * limitBytes) {
+      Map<Integer, Long> bytesBySourceId = new HashMap<>();
+      IntPredicate isLarge =
+          sourceId ->
+              bytesBySourceId.computeIfAbsent(sourceId, getSourceBytes::applyAsLong)
+                  > SMALL_SOURCE_FRACTION * limitBytes;
+      if (needsMemory(state, new RowBlockReader(write.rows()), isLarge)) {
+        throw new GenlockException(
+            ErrorCode.INSUFFICIENT_MEMORY,
+            "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
+                .formatted(nodeId, 100 * SMALL_SOURCE_FRACTION));
+      }
+    }
+  }
+
+  /** A small source must not fail for the memory of a failed backfill or of a compaction. */
+  private boolean isFullBeyondTimeout() {
+    long excessBytes = usedBytes.getAsLong() - limitBytes;
+    return excessBytes >= 0 && excessBytes >= reclaimableBytes.getAsLong();
+  }
+
+  /** Checks a load again before each slice, because queued rows grow by their derived columns. */
+  public void checkSlice(ShardState state, Write write) {
+    if ((write.isMergeLoad || write.kind == Write.Kind.RESTORE)
+        && !allowsBackgroundWork()
+        && needsMemory(state, write.readRemainingRows(), _ -> true)) {
+      throw createBackgroundFailure();
+    }
+  }
+
+  private boolean needsMemory(
+      ShardState state, RowBlockReader row, IntPredicate isRestrictedSource) {
+    byte[] block = row.getBuffer();
+    boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
+    while (row.next()) {
+      Table rows = state.findRows(row.getTableId());
+      int storedLength =
+          rows == null
+              ? -1
+              : rows.copyRow(
+                  row.computeKeyHash(),
+                  block,
+                  row.getKeyOffset(),
+                  row.getKeyLength(),
+                  NO_OUTPUT,
+                  0);
+      boolean isTombstone = RowHeader.isTombstone(block, row.getRowOffset());
+      // A correction that is no larger than the stored row counts like any such row, until its
+      // trailers would exceed the reserve of tombstones.
+      int length =
+          allowsTombstones
+              ? RowTrailer.getValueLength(block, row.getRowOffset(), row.getRowLength())
+              : row.getRowLength();
+      if (length > storedLength
+          && isRestrictedSource.test(row.getTableId())
+          && !(allowsTombstones && isTombstone)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
