@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param restoring true while a restore writes its rows
  * @param maxUntrackedTableId a data version up to this table id that has no record may have been
  *     undone; 0 if every undone version has a record
+ * @param readableSinceMicros when its initial load or its restore ended, or when it was created if
+ *     it needed neither; {@link #NOT_READABLE} until then. It is 0 if that preceded release 0.4.1.
  */
 @Copyable
 public record SourceGeneration(
@@ -40,8 +42,10 @@ public record SourceGeneration(
     List<DataVersion> dataVersions,
     @Nullable Long expiredBeforeMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restoring,
-    int maxUntrackedTableId)
+    int maxUntrackedTableId,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readableSinceMicros)
     implements SourceGenerationBuilder.With {
+  public static final long NOT_READABLE = Long.MAX_VALUE;
 
   /** Snapshots of format version 1 have no {@code dataVersions}. */
   public SourceGeneration {
@@ -69,6 +73,7 @@ public record SourceGeneration(
         List.of(DataVersion.createInitial(id)),
         null,
         false,
+        0,
         0);
   }
 

@@ -132,13 +132,14 @@ public final class DefinitionManager {
       }
       source =
           new SourceGeneration(
-              editor.allocateTableId(),
-              nextNumber,
-              fingerprint,
-              definition,
-              getOrCreateKeyspace(definition.entities()),
-              List.copyOf(projectionIds),
-              new TreeMap<>());
+                  editor.allocateTableId(),
+                  nextNumber,
+                  fingerprint,
+                  definition,
+                  getOrCreateKeyspace(definition.entities()),
+                  List.copyOf(projectionIds),
+                  new TreeMap<>())
+              .withReadableSinceMicros(SourceGeneration.NOT_READABLE);
       createProgress(editor, source);
     }
     if (!source.equals(editor.image.sources.find(source.id()))) {
@@ -270,6 +271,7 @@ public final class DefinitionManager {
     if (definition.initialLoad() == InitialLoad.NONE) {
       editor.editProgress(source.id(), ProgressEditor::markComplete);
     }
+    GenerationManager.updateReadableTime(editor, source);
   }
 
   private DefinitionsReply.View applyView(CheckedDefinitions.View checked) {

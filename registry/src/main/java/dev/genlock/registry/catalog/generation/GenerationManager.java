@@ -55,11 +55,22 @@ public final class GenerationManager {
     return new HashSet<>(report.shardIds()).containsAll(keyspace.shardIds()) && !isSealed;
   }
 
+  /** Makes {@link SourceGeneration#readableSinceMicros} agree with the progress of the source. */
+  static void updateReadableTime(CatalogEditor editor, SourceGeneration source) {
+    boolean isReadable = editor.getProgress(source.id()).complete() && !source.restoring();
+    if (isReadable == (source.readableSinceMicros() == SourceGeneration.NOT_READABLE)) {
+      editor.image.sources.put(
+          source.withReadableSinceMicros(
+              isReadable ? editor.nowMicros : SourceGeneration.NOT_READABLE));
+    }
+  }
+
   /** Marks the backfilled generations READY whose sources are complete and restored. */
   static void markWaitingViewsReady(CatalogEditor editor) {
     if (editor.isRestoring()) {
       return;
     }
+    editor.image.sources.getAll().values().forEach(source -> updateReadableTime(editor, source));
     List<String> names = new ArrayList<>();
     for (int viewId : editor.backfilledEpochs.keySet()) {
       ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));

@@ -219,7 +219,8 @@ public final class RestoreManager {
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
       AdminRequest.RetentionChange change =
           request.retentions().get(editor.getSourceName(source.id()));
-      SourceGeneration restoring = source.withRestoring(true);
+      SourceGeneration restoring =
+          source.withRestoring(true).withReadableSinceMicros(SourceGeneration.NOT_READABLE);
       SourceGeneration redefined =
           change == null
               ? restoring
