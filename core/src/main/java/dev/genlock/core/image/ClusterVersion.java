@@ -12,11 +12,11 @@ public final class ClusterVersion {
   /** Release 0.2.0. */
   public static final int INITIAL = 2;
 
-  /** Release 0.4.0. Release 0.3.0 stored the version 3. */
-  public static final int RELEASE_0_4 = 4;
+  /** Release 0.4.1. Releases 0.3.0 and 0.4.0 stored the versions 3 and 4. */
+  public static final int RELEASE_0_4_1 = 5;
 
   /** The versions at which this build can be a member of a cluster. */
-  public static final VersionRange SUPPORTED = new VersionRange(RELEASE_0_4, RELEASE_0_4);
+  public static final VersionRange SUPPORTED = new VersionRange(RELEASE_0_4_1, RELEASE_0_4_1);
 
   private ClusterVersion() {}
 }

@@ -273,7 +273,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             nodeCredentials == null ? null : nodeCredentials.createServerContext(nodesOnly),
             NodeCredentials.getAuthenticator(nodeCredentials),
             budget,
-            wireVersions),
+            nodesOnly ? wireVersions : Connection.CLIENT_WIRE_VERSIONS),
         loops.stream().map(NettyEventLoop.class::cast).toList(),
         createHandler);
   }

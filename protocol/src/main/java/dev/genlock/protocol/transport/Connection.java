@@ -13,9 +13,13 @@ public interface Connection {
   int MAX_FRAME_BYTES = 64 << 20;
 
   /**
-   * The wire versions of this build. Release 0.1.0 speaks 1, and releases 0.2.0 and 0.3.0 speak 2.
+   * The wire versions of this build. Release 0.1.0 speaks 1, releases 0.2.0 and 0.3.0 speak 2, and
+   * release 0.4.0 speaks 3.
    */
-  VersionRange WIRE_VERSIONS = new VersionRange(3, 3);
+  VersionRange WIRE_VERSIONS = new VersionRange(4, 4);
+
+  /** The wire versions that a port for clients accepts. Version 4 only adds to their messages. */
+  VersionRange CLIENT_WIRE_VERSIONS = new VersionRange(3, WIRE_VERSIONS.max());
 
   EventLoop getLoop();
 

@@ -146,15 +146,15 @@ class NettyNetworkTest {
   void namesBothVersionsOnAMismatch() throws Exception {
     assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 9, 7)))
         .isEqualTo(
-            "the peer speaks wire versions 7 to 9, but this process speaks wire version 3;"
+            "the peer speaks wire versions 7 to 9, but this process speaks wire version 4;"
                 + " upgrade this process");
   }
 
   @Test
   void refusesAPeerOfThePreviousRelease() throws Exception {
-    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 2, 2)))
+    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 3, 3)))
         .isEqualTo(
-            "the peer speaks wire version 2, but this process speaks wire version 3;"
+            "the peer speaks wire version 3, but this process speaks wire version 4;"
                 + " upgrade the peer");
   }
 
@@ -162,7 +162,7 @@ class NettyNetworkTest {
   void refusesVersion1WithoutWaitingForMoreBytes() throws Exception {
     assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 1)))
         .isEqualTo(
-            "the peer speaks wire version 1, but this process speaks wire version 3;"
+            "the peer speaks wire version 1, but this process speaks wire version 4;"
                 + " upgrade the peer");
   }
 
@@ -171,7 +171,24 @@ class NettyNetworkTest {
     startEchoServer();
     try (Socket socket = new Socket(address.host(), address.port())) {
       socket.getOutputStream().write(encodeInts(Preamble.MAGIC, 1));
-      assertThat(socket.getInputStream().readAllBytes()).startsWith(encodeInts(Preamble.MAGIC, 3));
+      assertThat(socket.getInputStream().readAllBytes()).startsWith(encodeInts(Preamble.MAGIC, 4));
+    }
+  }
+
+  @Test
+  void onlyThePortForClientsAcceptsThePreviousRelease() throws Exception {
+    Recorder nodeHandler = new Recorder();
+    Recorder clientHandler = new Recorder();
+    Address nodeAddress = network.listenOnLoopback(serverLoop, unused -> nodeHandler);
+    network.listenForClients(address, List.of(serverLoop), unused -> clientHandler);
+    try (NettyNetwork previous = new NettyNetwork(null, new VersionRange(3, 3))) {
+      EventLoop loop = previous.createLoop("previous");
+      loop.execute(() -> previous.connect(address, loop, new Recorder()).send(new byte[] {7}));
+      Connection refused = previous.connect(nodeAddress, loop, client);
+
+      assertThat(clientHandler.frames.take()).containsExactly(7);
+      client.closed.await();
+      assertThat(refused.getCloseReason()).contains("wire version 4", "upgrade this process");
     }
   }
 
@@ -214,7 +231,7 @@ class NettyNetworkTest {
 
   @Test
   void refusesAnOversizedFrame() throws Exception {
-    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 3, 3, Integer.MAX_VALUE)))
+    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 4, 4, Integer.MAX_VALUE)))
         .contains("frame length", "2147483647");
   }
 
@@ -345,7 +362,7 @@ class NettyNetworkTest {
           new Thread(
               () -> {
                 try {
-                  socket.getOutputStream().write(encodeInts(Preamble.MAGIC, 3, 3));
+                  socket.getOutputStream().write(encodeInts(Preamble.MAGIC, 4, 4));
                   while (sentCount.getAndIncrement() < frameCount) {
                     socket.getOutputStream().write(frame);
                   }

@@ -351,7 +351,7 @@ public final class RegistryNode implements LogListener {
 
   /** The cluster may have had a version below the supported ones before this process started. */
   private void checkClusterVersion() {
-    int version = Math.max(getImage().clusterVersion(), ClusterVersion.RELEASE_0_4);
+    int version = Math.max(getImage().clusterVersion(), ClusterVersion.RELEASE_0_4_1);
     VersionRange supported = settings.capabilities().clusterVersions();
     if (version > supported.max()
         || (version < supported.min() && state.getClusterTimeMicros() > startMicros)) {

@@ -3,7 +3,6 @@ package dev.genlock.registry.state;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
@@ -11,6 +10,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.registry.catalog.tables.CatalogTables;
 import dev.genlock.registry.membership.DelegateTerms;
 import dev.genlock.registry.membership.NodeDirectory;
+import dev.genlock.registry.migration.CatalogUpgrade;
 import dev.genlock.registry.roster.RosterProposals;
 import dev.genlock.registry.roster.RosterRepair;
 import java.util.List;
@@ -111,8 +111,9 @@ public final class CommandExecutor {
       replicationFactor = command.replicationFactor();
       editor.raiseClusterVersion(command.clusterVersion());
     } else {
-      // A migrated image still has version 3, at which no node of this release can be a member.
-      editor.raiseClusterVersion(ClusterVersion.RELEASE_0_4);
+      CatalogTables tables = state.getCatalogTables();
+      state.setCatalogTables(
+          tables.withState(CatalogUpgrade.upgradeCatalog(tables.state(), editor, timeMicros)));
     }
   }
 

@@ -98,7 +98,7 @@ final class FakeHost implements CatalogHost, CommandHost {
   private CatalogTables tables = CatalogTables.EMPTY;
 
   FakeHost() {
-    resetImage(ClusterVersion.RELEASE_0_4);
+    resetImage(ClusterVersion.RELEASE_0_4_1);
     catalog.onLeadershipChanged(true);
   }
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class RemovedNodeTest {
   private NodeDirectory directory = NodeDirectory.EMPTY;
   private final ImageEditor editor =
-      new ImageEditor(ClusterImage.createEmpty(ClusterVersion.RELEASE_0_4));
+      new ImageEditor(ClusterImage.createEmpty(ClusterVersion.RELEASE_0_4_1));
 
   @Test
   void removedNodeReturnsAsDrainingUnlessItsDiskIsNew() {

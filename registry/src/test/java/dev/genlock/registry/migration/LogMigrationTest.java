@@ -125,7 +125,7 @@ class LogMigrationTest {
 
     RegistryNode expected = convertSnapshot(log);
     assertThat(leader[0].getState().getClusterId()).isEqualTo(expected.getState().getClusterId());
-    assertThat(leader[0].getImage().clusterVersion()).isEqualTo(ClusterVersion.RELEASE_0_4);
+    assertThat(leader[0].getImage().clusterVersion()).isEqualTo(ClusterVersion.RELEASE_0_4_1);
     assertThat(leader[0].getImage().epoch()).isEqualTo(expected.getImage().epoch() + 1);
     assertThat(leader[0].getImage().sources())
         .isNotEmpty()

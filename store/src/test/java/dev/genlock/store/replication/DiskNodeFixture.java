@@ -103,7 +103,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
     ClusterImage image =
         new ClusterImage(
             1,
-            ClusterVersion.RELEASE_0_4,
+            ClusterVersion.RELEASE_0_4_1,
             empty.keyspaces(),
             empty.sources(),
             empty.views(),

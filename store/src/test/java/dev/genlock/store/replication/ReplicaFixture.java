@@ -279,7 +279,7 @@ final class ReplicaFixture implements AutoCloseable {
     return new ImageDelta(
         0,
         1,
-        ClusterVersion.RELEASE_0_4,
+        ClusterVersion.RELEASE_0_4_1,
         createDelta(List.of()),
         createDelta(List.of()),
         createDelta(List.of()),

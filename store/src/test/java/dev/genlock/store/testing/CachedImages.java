@@ -56,7 +56,7 @@ public final class CachedImages {
     }
     return new ClusterImage(
         1,
-        ClusterVersion.RELEASE_0_4,
+        ClusterVersion.RELEASE_0_4_1,
         TreePMap.empty(),
         TreePMap.empty(),
         TreePMap.empty(),

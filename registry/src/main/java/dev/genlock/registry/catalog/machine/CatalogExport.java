@@ -10,16 +10,21 @@ import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.PackedValue;
 import dev.genlock.registry.catalog.state.RetryRecords;
 import dev.genlock.registry.catalog.tables.CatalogSnapshot;
 import dev.genlock.registry.migration.BackupMigration;
+import dev.genlock.registry.migration.CatalogUpgrade;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as a backup holds it: the snapshot, and the image without nodes and rosters. */
 public final class CatalogExport {
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 4;
+
+  /** That of release 0.4.0, whose records decode without a conversion of their trees. */
+  private static final byte OLDEST_DECODABLE_FORMAT = 3;
 
   /** {@code version2ErasureIds} is null except in a converted backup of release 0.3.0. */
   record Content(
@@ -56,9 +61,9 @@ public final class CatalogExport {
         clusterId, editor.getEpoch(), Timestamps.toInstant(editor.nowMicros), sources, bytes);
   }
 
-  /** Returns the export of any release in the current format. */
+  /** Returns the export of any release in a format that this release decodes. */
   public static byte[] convertCatalog(byte[] bytes) {
-    return bytes.length > 0 && bytes[0] > 0 && bytes[0] < FORMAT_VERSION
+    return bytes.length > 0 && bytes[0] > 0 && bytes[0] < OLDEST_DECODABLE_FORMAT
         ? encodeContent(BackupMigration.convertExport(bytes))
         : bytes;
   }
@@ -67,10 +72,14 @@ public final class CatalogExport {
     Content content =
         MessageCodec.decodeVersioned(FORMAT_VERSION, convertCatalog(bytes), PackedValue.class)
             .unpack(Content.class);
+    ClusterImage image = ClusterImage.EMPTY.apply(content.image());
+    ImageEditor upgraded = new ImageEditor(image);
+    CatalogState state =
+        CatalogUpgrade.upgradeCatalog(content.snapshot().toState(), upgraded, content.timeMicros());
     return new RestoreManager.BackupCatalog(
         content.timeMicros(),
-        ClusterImage.EMPTY.apply(content.image()),
-        content.snapshot().toState(),
+        image.apply(upgraded.toDelta()).withEpoch(image.epoch()),
+        state,
         content.snapshot().history(),
         new RetryRecords(content.snapshot().replies(), content.snapshot().toWriteLedger()),
         content.version2ErasureIds());

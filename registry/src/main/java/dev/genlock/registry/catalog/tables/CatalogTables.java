@@ -49,6 +49,10 @@ public record CatalogTables(
     return new RetryRecords(replies.getEntries(), writes);
   }
 
+  public CatalogTables withState(CatalogState newState) {
+    return new CatalogTables(newState, replies, writes, auditLog, reservations);
+  }
+
   public CatalogTables withReplies(ReplyCache newReplies) {
     return new CatalogTables(state, newReplies, writes, auditLog, reservations);
   }
