@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
@@ -70,6 +72,19 @@ class DefinitionTest extends CatalogFixture {
     assertThat(reverted.views().getFirst().generation()).isEqualTo(1);
     assertThat(reverted.views().getFirst().state()).isEqualTo(READY);
     assertThat(findView("prep", 1).backfillEpoch()).isLessThan(changed.epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "description: changed, "})
+  void applyKeepsTheCostLimitsOfAnExistingGeneration(String description) {
+    applyAndBackfill(formatStoredPrep(1));
+    host.editImage(editor -> editor.views.put(findView("prep", 1).withHasRelease1Limits(true)));
+
+    apply(formatStoredPrep(1).replace("max_staleness:", description + "max_staleness:"));
+
+    assertThat(findView("prep", 1).hasRelease1Limits()).isTrue();
+    apply(formatStoredPrep(60));
+    assertThat(findView("prep", 2).hasRelease1Limits()).isFalse();
   }
 
   @Test

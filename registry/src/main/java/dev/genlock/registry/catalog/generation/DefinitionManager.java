@@ -290,15 +290,17 @@ public final class DefinitionManager {
     List<DefinitionChange> changes =
         previousId == null ? List.of() : compareViews(previousId, definition, sourceId);
     ViewGeneration view =
-        new ViewGeneration(
-            existing != null ? existing.id() : editor.allocateTableId(),
-            existing != null ? existing.number() : RestoreManager.getNextViewNumber(editor, name),
-            fingerprint,
-            definition,
-            sourceId,
-            source.keyspaceId(),
-            existing != null ? existing.state() : GenerationState.BACKFILLING,
-            existing != null ? existing.backfillEpoch() : editor.image.getNextEpoch());
+        existing != null
+            ? existing.withDefinition(definition)
+            : new ViewGeneration(
+                editor.allocateTableId(),
+                RestoreManager.getNextViewNumber(editor, name),
+                fingerprint,
+                definition,
+                sourceId,
+                source.keyspaceId(),
+                GenerationState.BACKFILLING,
+                editor.image.getNextEpoch());
     if (!view.equals(existing)) {
       GenerationName generationName = new GenerationName(name, view.number());
       editor.image.views.put(view);
