@@ -144,7 +144,8 @@ public sealed interface NodeMessage {
   record ClockQuery(long sentNanos) implements NodeMessage {}
 
   /** The answer to {@link RegistryMessage.WallTimeQuery}. */
-  record WallTimeReply(String nodeId, long sentNanos, long wallTimeMicros) implements NodeMessage {}
+  record WallTimeReply(String nodeId, long sentNanos, long timeNanos, long wallTimeMicros)
+      implements NodeMessage {}
 
   /** Sent between registry nodes. Answered by {@link RegistryMessage.CapabilitiesReport}. */
   record CapabilitiesQuery() implements NodeMessage {}

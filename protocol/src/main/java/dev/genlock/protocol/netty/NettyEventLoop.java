@@ -6,6 +6,9 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -57,6 +60,18 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public long getSuspendedNanos() {
     return SUSPENSION_METER.getSuspendedNanos();
+  }
+
+  @Override
+  public long readReportedSuspensionNanos() {
+    try {
+      // The first field is CLOCK_BOOTTIME in seconds, which advances during a suspension.
+      String uptime = Files.readString(Path.of("/proc/uptime"));
+      return (long) (Double.parseDouble(uptime.substring(0, uptime.indexOf(' '))) * 1e9)
+          - getNanoTime();
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   @Override

@@ -15,6 +15,15 @@ public interface EventLoop {
   }
 
   /**
+   * Returns the time for which the kernel knows that the machine was suspended, within 10 ms. It
+   * omits steps of the wall clock and most pauses of a virtual machine. Only differences are
+   * meaningful. Thread-safe.
+   */
+  default long readReportedSuspensionNanos() {
+    return 0;
+  }
+
+  /**
    * Returns the time of the lease clock, which also advances while the machine is suspended. It may
    * jump ahead, so it measures the end of a permission and never that of a wait. Thread-safe.
    */

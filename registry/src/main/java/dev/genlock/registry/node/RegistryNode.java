@@ -126,7 +126,7 @@ public final class RegistryNode implements LogListener {
     referenceId = loop.getRandom().nextLong();
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
     peers.remove(settings.address());
-    clock = new ClusterClock(loop, () -> isSoleLeader() && !readsStoreClocks());
+    clock = new ClusterClock(loop, this::countClockPeers);
     clockExchange = new ClockExchange(loop, network, clock, peers);
     proposer = new Proposer(loop, log, clock);
     transactions =
@@ -189,7 +189,7 @@ public final class RegistryNode implements LogListener {
    */
   public boolean isReady() {
     return isLeading()
-        || (readsStoreClocks() && !clock.isKnown() && storeConnections.isEmpty())
+        || (isSoleLeader() && !clock.isKnown() && storeConnections.isEmpty())
         || (leaderAddress != null
             && !isNamedLeader()
             && clock.isKnown()
@@ -360,18 +360,17 @@ public final class RegistryNode implements LogListener {
     }
   }
 
-  /** A named leader has applied its log, so it knows whether the cluster is new. */
   private boolean isSoleLeader() {
-    return isSoleNode() && isNamedLeader();
+    return settings.registryAddresses().size() == 1 && isNamedLeader();
   }
 
-  private boolean isSoleNode() {
-    return settings.registryAddresses().size() == 1;
-  }
-
-  private boolean readsStoreClocks() {
-    return (isSoleLeader() || clock.needsTieBreakers())
-        && (migration != null || !state.getClusterId().isEmpty());
+  /** The store nodes are unknown until a leader is named and the log is converted. */
+  private int countClockPeers() {
+    if (leaderAddress == null || migration != null) {
+      return Integer.MAX_VALUE;
+    }
+    long storeCount = getImage().nodes().values().stream().filter(NodeInfo::live).count();
+    return settings.registryAddresses().size() - 1 + (int) storeCount;
   }
 
   /**
@@ -414,7 +413,7 @@ public final class RegistryNode implements LogListener {
   }
 
   private void startTakeover() {
-    if (isSoleLeader() && !clock.isKnown()) {
+    if (!clock.isKnown()) {
       clock.adjust();
     }
     if (!isNamedLeader() || takeoverPending || !clock.isKnown()) {
@@ -461,15 +460,15 @@ public final class RegistryNode implements LogListener {
   }
 
   private void handleMessage(NodeConnection connection, NodeMessage message) {
-    if (readsStoreClocks() && isClockSource(message)) {
+    if (clock.needsStoreClocks()
+        && (isNamedLeader() || !clock.isKnown())
+        && isClockSource(message)) {
       connection.send(new RegistryMessage.WallTimeQuery(loop.getNanoTime()));
     }
     switch (message) {
-      case NodeMessage.WallTimeReply reply when isSoleNode() ->
-          clock.recordReading(
-              reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
       case NodeMessage.WallTimeReply reply ->
-          clock.recordTieBreaker(reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros());
+          clock.recordStoreReading(
+              reply.nodeId(), reply.sentNanos(), reply.timeNanos(), reply.wallTimeMicros());
       case NodeMessage.ClockQuery query -> connection.send(createClockReply(query));
       case NodeMessage.CapabilitiesQuery _ ->
           connection.send(new RegistryMessage.CapabilitiesReport(settings.capabilities()));

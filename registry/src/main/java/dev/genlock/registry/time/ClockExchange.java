@@ -16,18 +16,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the clocks of the other registry nodes into a {@link ClusterClock}, and answers their
  * requests. A frame is its type, a version and the requester's send time. A reply adds the
- * responder's wall time and cluster time.
+ * responder's monotonic time, wall time and cluster time.
  */
 public final class ClockExchange {
   private static final Logger LOG = LoggerFactory.getLogger(ClockExchange.class);
 
   private static final long INTERVAL_NANOS = 250_000_000L;
   private static final long REPLY_TIMEOUT_NANOS = 3_000_000_000L;
-  private static final long WARNING_INTERVAL_NANOS = 30_000_000_000L;
+  private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
   private static final long WARNING_SKEW_MICROS = 250_000;
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int REQUEST_BYTES = 2 + Long.BYTES;
-  private static final int REPLY_BYTES = REQUEST_BYTES + 2 * Long.BYTES;
+  private static final int REPLY_BYTES = REQUEST_BYTES + 3 * Long.BYTES;
 
   private final EventLoop loop;
   private final Network network;
@@ -57,6 +57,7 @@ public final class ClockExchange {
     connection.send(
         ByteBuffer.allocate(REPLY_BYTES)
             .put(buffer, offset, length)
+            .putLong(loop.getNanoTime())
             .putLong(loop.getWallTimeMicros())
             .putLong(clock.getTimeMicros())
             .array());
@@ -76,13 +77,22 @@ public final class ClockExchange {
     if (loop.getNanoTime() - warnedNanos < WARNING_INTERVAL_NANOS) {
       return;
     }
-    warnedNanos = loop.getNanoTime();
     long skewMicros = loop.getWallTimeMicros() - clock.getTimeMicros();
+    if (clock.isKnown() && Math.abs(skewMicros) <= WARNING_SKEW_MICROS) {
+      return;
+    }
+    warnedNanos = loop.getNanoTime();
     if (!clock.isKnown()) {
       LOG.warn(
-          "Cluster time is unknown: it needs the clocks of three {} nodes, or two that agree",
-          peers.isEmpty() ? "registry or store" : "registry");
-    } else if (Math.abs(skewMicros) > WARNING_SKEW_MICROS) {
+          "Cluster time is unknown: it needs the clocks of three machines, or of two registry or"
+              + " store nodes that agree. Start a store node, or correct the clocks");
+    } else if (clock.hasUnconfirmedStep()) {
+      LOG.warn(
+          "The wall clock has stepped {} s ahead, and no other machine confirms it, so this node"
+              + " commits nothing. Correct the clock; if it is right, stop all registry nodes and"
+              + " start them again",
+          skewMicros / 1_000_000);
+    } else {
       LOG.warn(
           "The wall clock of this machine differs from cluster time by {} ms", skewMicros / 1000);
     }
@@ -117,7 +127,8 @@ public final class ClockExchange {
       checkFrame(buffer, offset, length, REPLY_BYTES);
       lastReplyNanos = loop.getNanoTime();
       ByteBuffer reply = ByteBuffer.wrap(buffer, offset + 2, length - 2);
-      clock.recordReading(address.toString(), reply.getLong(), reply.getLong(), reply.getLong());
+      clock.recordReading(
+          address.toString(), reply.getLong(), reply.getLong(), reply.getLong(), reply.getLong());
       clock.adjust();
     }
 

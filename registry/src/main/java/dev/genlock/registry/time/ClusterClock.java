@@ -1,23 +1,23 @@
 package dev.genlock.registry.time;
 
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.time.ClockReadings.Reading;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.IntSupplier;
 
 /**
- * Derives cluster time from the wall clocks of the registry nodes, and advances it on the local
- * monotonic clock. A sole registry node also reads the store nodes' wall clocks.
+ * Derives cluster time from wall clocks, one for each machine, and advances it on the local
+ * monotonic clock. The store nodes' machines count while the registry has fewer than three.
  *
- * <p>With three or more readings it follows their median, which one wrong clock cannot move out of
- * the range of the right ones. With two it follows the one near its present value. While both are,
- * the store nodes' clocks choose between them, which exposes one that drifts. Otherwise it stays
- * between them. With one of several it runs free. It steps forwards, and corrects backwards by
- * running at half speed, so it never decreases.
+ * <p>With three or more clocks it follows their median, which one wrong clock cannot move out of
+ * the range of the right ones. With two it follows the one near its present value, and otherwise
+ * stays between them. It steps forwards, and corrects backwards by running at half speed, so it
+ * never decreases.
+ *
+ * <p>A forward step is thus irreversible, and a single machine has no other clock to check it. The
+ * time is then unconfirmed until the clock returns, the kernel reports a suspension of that length,
+ * or the step has lasted for a part of its size.
  */
 public final class ClusterClock {
   /** The value of a time that is not known yet. */
@@ -26,36 +26,50 @@ public final class ClusterClock {
   /** Two clocks agree if they differ by at most this. */
   private static final long AGREEMENT_MICROS = 200_000;
 
-  private static final long MAX_ROUND_TRIP_MICROS = 400_000;
-  private static final long READING_LIFETIME_MICROS = 5_000_000;
+  /** A step of the only machine's clock counts once it has lasted for its size divided by this. */
+  private static final int STEP_DURATION_DIVISOR = 10;
 
-  /** The clocks of a peer, as offsets from the local monotonic clock. */
-  private record Reading(
-      long wallOffset, long clusterOffset, long roundTripMicros, long takenMicros) {}
+  /** How long a start waits for the peers that may be on a second machine. */
+  private static final long PEER_TIMEOUT_MICROS = 2_000_000;
 
   private final EventLoop loop;
-  private final BooleanSupplier isOnlyClock;
+  private final IntSupplier countPeers;
   private final long startNanos;
-  private final Map<String, Reading> readings = new LinkedHashMap<>();
-  private final Map<String, Reading> tieBreakers = new LinkedHashMap<>();
+  private final ClockReadings registryReadings = new ClockReadings();
+  private final ClockReadings storeReadings = new ClockReadings();
+  private boolean needsStoreClocks = true;
   private long offsetMicros = UNKNOWN;
   private long minimumTimeMicros = UNKNOWN;
+  private long committedTimeMicros = UNKNOWN;
+  private long firstReadingMicros = UNKNOWN;
   private long adjustedMicros;
   private long suspendedNanos;
 
   /** The monotonic time of a forward jump of the wall clock that may have been a suspension. */
   private long jumpMicros = UNKNOWN;
 
-  /** While {@code isOnlyClock} is true, no readings can be had and the own wall clock decides. */
-  public ClusterClock(EventLoop loop, BooleanSupplier isOnlyClock) {
+  /** The monotonic time since which the only machine's clock has been ahead of cluster time. */
+  private long stepStartMicros = UNKNOWN;
+
+  /** The kernel's total of suspensions when cluster time last omitted none. */
+  private long reportedSuspensionNanos;
+
+  /** {@code countPeers} returns the number of other registry and store nodes that may answer. */
+  public ClusterClock(EventLoop loop, IntSupplier countPeers) {
     this.loop = loop;
-    this.isOnlyClock = isOnlyClock;
+    this.countPeers = countPeers;
     this.startNanos = loop.getNanoTime();
     this.suspendedNanos = loop.getSuspendedNanos();
+    this.reportedSuspensionNanos = loop.readReportedSuspensionNanos();
   }
 
   public boolean isKnown() {
     return offsetMicros != UNKNOWN;
+  }
+
+  /** Returns whether the clock of the only machine has stepped ahead of cluster time. */
+  boolean hasUnconfirmedStep() {
+    return stepStartMicros != UNKNOWN;
   }
 
   /**
@@ -72,17 +86,16 @@ public final class ClusterClock {
       adjust();
       jumpMicros = isJumpResolved() ? UNKNOWN : jumpMicros;
     }
-    return isKnown() && jumpMicros == UNKNOWN;
+    return isKnown() && jumpMicros == UNKNOWN && !hasUnconfirmedStep();
   }
 
   private boolean isJumpResolved() {
+    List<Reading> readings = listReadings();
     List<Reading> later =
-        readings.values().stream()
-            .filter(reading -> reading.takenMicros - reading.roundTripMicros > jumpMicros)
-            .toList();
+        readings.stream().filter(r -> r.takenMicros() - r.roundTripMicros() > jumpMicros).toList();
     return loop.getWallTimeMicros() - getTimeMicros() <= AGREEMENT_MICROS
-        || later.stream().anyMatch(r -> Math.abs(r.wallOffset - offsetMicros) <= AGREEMENT_MICROS)
-        || (!later.isEmpty() && later.size() == readings.size());
+        || later.stream().anyMatch(reading -> isNearPresent(reading.wallOffset()))
+        || (!later.isEmpty() && later.size() == readings.size() && !hasUnconfirmedStep());
   }
 
   /** Returns the cluster time, or {@link #UNKNOWN} until enough clocks have agreed. */
@@ -96,6 +109,11 @@ public final class ClusterClock {
 
   /** Keeps the clock at or after the time of a committed log entry. */
   public void observeCommittedTime(long timeMicros) {
+    if (hasUnconfirmedStep() && timeMicros > committedTimeMicros) {
+      // Only the leader reads the store nodes' clocks, so it may know that the step is wrong.
+      stepStartMicros = getMonotonicMicros();
+    }
+    committedTimeMicros = timeMicros;
     if (timeMicros <= minimumTimeMicros) {
       // A time that this clock has shown must not undo a later correction.
       return;
@@ -106,105 +124,136 @@ public final class ClusterClock {
     }
   }
 
-  /** Records the answer to a request that was sent at {@code sentNanos}. */
+  /**
+   * Records a registry node's answer to a request that was sent at {@code sentNanos}. {@code
+   * peerNanos} is the time of its monotonic clock.
+   */
   public void recordReading(
-      String peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
-    putReading(readings, peer, sentNanos, wallTimeMicros, clusterTimeMicros);
+      String peer, long sentNanos, long peerNanos, long wallTimeMicros, long clusterTimeMicros) {
+    registryReadings.addReading(
+        peer, createReading(sentNanos, peerNanos, wallTimeMicros, clusterTimeMicros));
   }
 
-  /** Returns whether this clock has the reading of exactly one other. */
-  public boolean needsTieBreakers() {
-    return isKnown() && readings.size() == 1;
+  /** Returns whether the registry nodes that answer are on fewer than three machines. */
+  public boolean needsStoreClocks() {
+    return needsStoreClocks;
   }
 
-  /** Like {@link #recordReading}, for a clock that may share a machine with a registry node. */
-  public void recordTieBreaker(String nodeId, long sentNanos, long wallTimeMicros) {
-    putReading(tieBreakers, nodeId, sentNanos, wallTimeMicros, UNKNOWN);
+  /** Like {@link #recordReading}, for a store node. */
+  public void recordStoreReading(
+      String nodeId, long sentNanos, long peerNanos, long wallTimeMicros) {
+    storeReadings.addReading(nodeId, createReading(sentNanos, peerNanos, wallTimeMicros, UNKNOWN));
   }
 
-  private void putReading(
-      Map<String, Reading> target,
-      String peer,
-      long sentNanos,
-      long wallTimeMicros,
-      long clusterTimeMicros) {
-    long nowMicros = getMonotonicMicros();
-    long roundTripMicros = (loop.getNanoTime() - sentNanos) / 1000;
-    Reading previous = target.get(peer);
-    // The error of a reading is half its round trip, and grows by the relative drift of 2%.
-    boolean lessPrecise =
-        previous != null
-            && roundTripMicros > previous.roundTripMicros + (nowMicros - previous.takenMicros) / 25;
-    if (roundTripMicros > MAX_ROUND_TRIP_MICROS || lessPrecise) {
-      return;
-    }
-    long midpointMicros = nowMicros - roundTripMicros / 2;
-    long clusterOffset =
-        clusterTimeMicros == UNKNOWN ? UNKNOWN : clusterTimeMicros - midpointMicros;
-    target.put(
-        peer,
-        new Reading(wallTimeMicros - midpointMicros, clusterOffset, roundTripMicros, nowMicros));
+  private Reading createReading(
+      long sentNanos, long peerNanos, long wallTimeMicros, long clusterTimeMicros) {
+    long roundTripNanos = loop.getNanoTime() - sentNanos;
+    long midpointNanos = sentNanos + roundTripNanos / 2;
+    long midpointMicros = (midpointNanos - startNanos) / 1000;
+    return new Reading(
+        (peerNanos - midpointNanos) / 1000,
+        wallTimeMicros - midpointMicros,
+        clusterTimeMicros == UNKNOWN ? UNKNOWN : clusterTimeMicros - midpointMicros,
+        roundTripNanos / 1000,
+        (sentNanos + roundTripNanos - startNanos) / 1000);
   }
 
   /** Moves the clock towards the recent readings. */
   public void adjust() {
+    // Read before the wall clock, so that it includes no suspension which that omits.
+    long suspensionNanos = loop.readReportedSuspensionNanos();
     long nowMicros = getMonotonicMicros();
-    for (Map<String, Reading> group : List.of(readings, tieBreakers)) {
-      group.values().removeIf(r -> nowMicros - r.takenMicros > READING_LIFETIME_MICROS);
-    }
-    List<Long> offsets = new ArrayList<>();
-    offsets.add(loop.getWallTimeMicros() - nowMicros);
-    readings.values().forEach(reading -> offsets.add(reading.wallOffset));
-    Collections.sort(offsets);
-    if (isKnown()) {
-      long slowestOffset = offsetMicros - (nowMicros - adjustedMicros) / 2;
-      offsetMicros = Math.max(chooseOffset(offsets), slowestOffset);
+    registryReadings.removeExpired(nowMicros);
+    storeReadings.removeExpired(nowMicros);
+    Reading own = Reading.createOwn(loop.getWallTimeMicros() - nowMicros, nowMicros);
+    needsStoreClocks = ClockReadings.groupByMachine(own, registryReadings.getReadings()).size() < 3;
+    List<Reading> readings = listReadings();
+    List<List<Long>> machines = ClockReadings.groupByMachine(own, readings);
+    if (readings.isEmpty()) {
+      stepStartMicros = UNKNOWN;
+    } else if (isKnown()) {
+      long chosenOffset = chooseOffset(listMachineOffsets(machines));
+      long stepMicros =
+          chosenOffset - offsetMicros - (suspensionNanos - reportedSuspensionNanos) / 1000;
+      updateStep(machines.size() == 1 ? stepMicros : 0, nowMicros);
+      if (!hasUnconfirmedStep()) {
+        offsetMicros = Math.max(chosenOffset, offsetMicros - (nowMicros - adjustedMicros) / 2);
+      }
     } else {
-      offsetMicros = chooseInitialOffset(offsets);
+      firstReadingMicros = firstReadingMicros == UNKNOWN ? nowMicros : firstReadingMicros;
+      offsetMicros = chooseInitialOffset(machines, nowMicros);
       if (isKnown()) {
         offsetMicros = Math.max(minimumTimeMicros, nowMicros + offsetMicros) - nowMicros;
       }
     }
+    if (!isKnown() || own.wallOffset() - offsetMicros <= AGREEMENT_MICROS) {
+      reportedSuspensionNanos = suspensionNanos;
+    }
     adjustedMicros = nowMicros;
   }
 
-  private long chooseInitialOffset(List<Long> offsets) {
-    long lower = offsets.get((offsets.size() - 1) / 2);
-    long upper = offsets.get(offsets.size() / 2);
-    if (offsets.size() >= 3
-        || isOnlyClock.getAsBoolean()
-        || (offsets.size() == 2 && upper - lower <= AGREEMENT_MICROS)) {
-      return lower + (upper - lower) / 2;
+  private List<Reading> listReadings() {
+    List<Reading> readings = new ArrayList<>(registryReadings.getReadings());
+    if (needsStoreClocks) {
+      readings.addAll(storeReadings.getReadings());
     }
-    return readings.values().stream().mapToLong(Reading::clusterOffset).max().orElse(UNKNOWN);
+    return readings;
   }
 
-  private long chooseOffset(List<Long> offsets) {
-    if (offsets.size() == 1 && !isOnlyClock.getAsBoolean()) {
-      return offsetMicros;
-    }
-    long lower = offsets.get((offsets.size() - 1) / 2);
-    long upper = offsets.get(offsets.size() / 2);
-    boolean lowerAgrees = Math.abs(lower - offsetMicros) <= AGREEMENT_MICROS;
-    boolean upperAgrees = Math.abs(upper - offsetMicros) <= AGREEMENT_MICROS;
-    if (lowerAgrees != upperAgrees) {
-      return lowerAgrees ? lower : upper;
-    }
-    return Math.clamp(lowerAgrees ? breakTie(offsets) : offsetMicros, lower, upper);
+  private void updateStep(long stepMicros, long nowMicros) {
+    long startMicros = hasUnconfirmedStep() ? stepStartMicros : nowMicros;
+    boolean isConfirmed =
+        stepMicros <= AGREEMENT_MICROS
+            || nowMicros - startMicros >= stepMicros / STEP_DURATION_DIVISOR;
+    stepStartMicros = isConfirmed ? UNKNOWN : startMicros;
   }
 
   /**
-   * Returns the median of {@code offsets} and the tie-breakers that is nearest the present offset.
+   * Returns one wall offset for each machine, sorted. Readings of one machine differ if they were
+   * taken before and after a step, and then only those near the present time count.
    */
-  private long breakTie(List<Long> offsets) {
-    List<Long> all =
-        Stream.concat(offsets.stream(), tieBreakers.values().stream().map(Reading::wallOffset))
-            .sorted()
-            .toList();
-    return Math.clamp(
-        offsetMicros,
-        all.get((all.size() - 1) / 2).longValue(),
-        all.get(all.size() / 2).longValue());
+  private List<Long> listMachineOffsets(List<List<Long>> machines) {
+    List<Long> offsets = new ArrayList<>();
+    for (List<Long> machine : machines) {
+      List<Long> near = machine.stream().filter(this::isNearPresent).toList();
+      List<Long> counted = near.isEmpty() ? machine : near;
+      offsets.add(counted.get((counted.size() - 1) / 2));
+    }
+    offsets.sort(null);
+    return offsets;
+  }
+
+  private long chooseInitialOffset(List<List<Long>> machines, long nowMicros) {
+    long peerOffset =
+        registryReadings.getReadings().stream()
+            .mapToLong(Reading::clusterOffset)
+            .max()
+            .orElse(UNKNOWN);
+    List<Long> offsets = machines.size() == 1 ? machines.getFirst() : listMachineOffsets(machines);
+    boolean mayHaveOtherMachine =
+        offsets.size() <= countPeers.getAsInt()
+            && nowMicros - firstReadingMicros < PEER_TIMEOUT_MICROS;
+    if (machines.size() == 1 && (peerOffset != UNKNOWN || mayHaveOtherMachine)) {
+      return peerOffset;
+    }
+    long lower = offsets.get((offsets.size() - 1) / 2);
+    long upper = offsets.get(offsets.size() / 2);
+    return offsets.size() >= 3 || upper - lower <= AGREEMENT_MICROS
+        ? lower + (upper - lower) / 2
+        : peerOffset;
+  }
+
+  private long chooseOffset(List<Long> offsets) {
+    long lower = offsets.get((offsets.size() - 1) / 2);
+    long upper = offsets.get(offsets.size() / 2);
+    if (isNearPresent(lower) != isNearPresent(upper)) {
+      return isNearPresent(lower) ? lower : upper;
+    }
+    return Math.clamp(offsetMicros, lower, upper);
+  }
+
+  private boolean isNearPresent(long wallOffset) {
+    return isKnown() && Math.abs(wallOffset - offsetMicros) <= AGREEMENT_MICROS;
   }
 
   private long getMonotonicMicros() {

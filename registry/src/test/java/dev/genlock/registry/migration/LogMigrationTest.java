@@ -16,6 +16,7 @@ import dev.genlock.registry.node.RegistryNode;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.state.LogEntry;
 import dev.genlock.registry.testing.ManualLoop;
+import dev.genlock.registry.testing.StoreClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +118,7 @@ class LogMigrationTest {
     RegistryNode[] leader = new RegistryNode[1];
     leader[0] =
         createNode(loop, (entry, _) -> loop.schedule(10_000_000, () -> leader[0].apply(entry)));
+    StoreClock.sendReading(leader[0], loop);
     leader[0].onLeaderChanged(ADDRESS);
     loop.runForMillis(1);
     applySteps(leader[0], log.steps());
@@ -145,9 +147,7 @@ class LogMigrationTest {
     ManualLoop loop = new ManualLoop();
     List<byte[]> appended = new ArrayList<>();
     RegistryNode node = createNode(loop, (entry, _) -> appended.add(entry));
-    // A sole node sets its clock alone only while its state is empty.
-    node.onLeaderChanged(ADDRESS);
-    node.onLeaderChanged(null);
+    StoreClock.sendReading(node, loop);
     node.decodeSnapshot(MessageCodec.encodeVersioned(recorded[0], snapshot)).run();
 
     assertThatThrownBy(() -> node.onLeaderChanged(ADDRESS)).isInstanceOf(JacksonException.class);

@@ -15,6 +15,7 @@ import dev.genlock.registry.host.CatalogCommand;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.state.LogEntry;
 import dev.genlock.registry.testing.ManualLoop;
+import dev.genlock.registry.testing.StoreClock;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ class TransactionQueueTest {
   private final List<Member> members = new ArrayList<>(List.of(first, second));
 
   TransactionQueueTest() {
+    members.forEach(member -> StoreClock.sendReading(member.node, loop));
     members.forEach(member -> member.node.onLeaderChanged(ADDRESS));
     members.forEach(this::commitAll);
   }

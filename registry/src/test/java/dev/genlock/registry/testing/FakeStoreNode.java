@@ -48,6 +48,10 @@ public final class FakeStoreNode implements Connection {
 
   public List<Roster.Reader> grantees = List.of();
   public long wallErrorMicros;
+
+  /** The lead of this node's monotonic clock; 0 puts the node on the registry's machine. */
+  public long monotonicOffsetNanos;
+
   private final TestRegistry registry;
   private final NodeMessage.Register registration;
   private final FrameHandler handler;
@@ -222,6 +226,7 @@ public final class FakeStoreNode implements Connection {
               new NodeMessage.WallTimeReply(
                   registration.nodeId(),
                   query.sentNanos(),
+                  registry.loop.getNanoTime() + monotonicOffsetNanos,
                   registry.loop.getTrueTimeMicros() + wallErrorMicros));
       default -> {}
     }

@@ -23,6 +23,7 @@ public final class ManualLoop implements EventLoop {
   private long nextSequence;
   private long wallErrorMicros;
   private long trueSuspendedNanos;
+  private long reportedSuspensionNanos;
   private final SuspensionMeter suspensionMeter =
       new SuspensionMeter(this::getNanoTime, this::getWallTimeMicros);
 
@@ -43,6 +44,17 @@ public final class ManualLoop implements EventLoop {
   @Override
   public long getSuspendedNanos() {
     return suspensionMeter.getSuspendedNanos();
+  }
+
+  @Override
+  public long readReportedSuspensionNanos() {
+    return reportedSuspensionNanos;
+  }
+
+  /** Like {@link #suspendForMillis}, for a suspension that the kernel reports. */
+  public void suspendWithReportForMillis(long millis) {
+    suspendForMillis(millis);
+    reportedSuspensionNanos += millis * 1_000_000;
   }
 
   /** Advances the true time while the monotonic clock stands still. */

@@ -50,7 +50,12 @@ public final class TestRegistry {
 
   /** Starts the store nodes n0, n1, ... in rotation over three zones. */
   public TestRegistry(int storeCount) {
+    this(storeCount, 0);
+  }
 
+  /** The registry's wall clock is ahead by {@code wallErrorMicros} from its start. */
+  public TestRegistry(int storeCount, long wallErrorMicros) {
+    loop.setWallErrorMicros(wallErrorMicros);
     node = createNode(entry -> loop.schedule(COMMIT_NANOS, () -> commit(entry)));
     node.start();
     node.onLeaderChanged(ADDRESS);
@@ -113,6 +118,7 @@ public final class TestRegistry {
 
   public FakeStoreNode startStore(String nodeId, String zone, String diskId) {
     FakeStoreNode store = new FakeStoreNode(this, nodeId, zone, diskId);
+    store.monotonicOffsetNanos = (stores.size() + 1) * 60_000_000_000L;
     stores.put(nodeId, store);
     return store;
   }

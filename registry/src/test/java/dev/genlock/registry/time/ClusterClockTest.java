@@ -11,7 +11,7 @@ class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
   private final ManualLoop loop = new ManualLoop();
-  private final ClusterClock clock = new ClusterClock(loop, () -> false);
+  private final ClusterClock clock = new ClusterClock(loop, () -> 2);
 
   @Test
   void ownWrongClockDoesNotSetTheTime() {
@@ -29,9 +29,10 @@ class ClusterClockTest {
     exchange(20_000L);
     assertThat(getErrorMicros()).isEqualTo(10_000);
 
-    ClusterClock restarted = new ClusterClock(loop, () -> false);
+    ClusterClock restarted = new ClusterClock(loop, () -> 2);
     long trueMicros = loop.getTrueTimeMicros();
-    restarted.recordReading("peer", loop.getNanoTime(), trueMicros + HOUR_MICROS, trueMicros);
+    restarted.recordReading(
+        "peer", loop.getNanoTime(), getMachineNanos(1), trueMicros + HOUR_MICROS, trueMicros);
     restarted.adjust();
     assertThat(restarted.getTimeMicros()).isEqualTo(trueMicros);
   }
@@ -110,7 +111,8 @@ class ClusterClockTest {
     exchange(0L);
 
     for (long driftMicros = 2500; driftMicros <= 1_000_000; driftMicros += 2500) {
-      clock.recordTieBreaker("store", loop.getNanoTime(), loop.getTrueTimeMicros() + driftMicros);
+      clock.recordStoreReading(
+          "store", loop.getNanoTime(), getMachineNanos(9), loop.getTrueTimeMicros() + driftMicros);
       exchange(driftMicros);
     }
 
@@ -122,7 +124,8 @@ class ClusterClockTest {
     exchange(0L);
     loop.setWallErrorMicros(HOUR_MICROS);
 
-    clock.recordTieBreaker("store", loop.getNanoTime(), loop.getWallTimeMicros());
+    clock.recordStoreReading(
+        "store", loop.getNanoTime(), getMachineNanos(0), loop.getWallTimeMicros());
     exchange(0L);
 
     assertThat(getErrorMicros()).isZero();
@@ -137,11 +140,70 @@ class ClusterClockTest {
 
     for (int port = 0; port < 2; port++) {
       clock.recordReading(
-          "peer:" + port, sentNanos, loop.getTrueTimeMicros(), ClusterClock.UNKNOWN);
+          "peer:" + port,
+          sentNanos,
+          getMachineNanos(port + 1),
+          loop.getTrueTimeMicros(),
+          ClusterClock.UNKNOWN);
     }
     clock.adjust();
 
     assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void twoRegistryNodesOnOneMachineDoNotOutvoteTheThird() {
+    exchange(0L, 0L);
+    loop.setWallErrorMicros(HOUR_MICROS);
+    assertThat(clock.confirmTime()).isFalse();
+
+    loop.pauseForMillis(250);
+    recordPeerOnOwnMachine("peer:1");
+    exchange(0L);
+
+    assertThat(clock.confirmTime()).isTrue();
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void startWaitsForThePeerOnAnotherMachine() {
+    loop.setWallErrorMicros(HOUR_MICROS);
+
+    recordPeerOnOwnMachine("peer:1");
+    assertThat(clock.isKnown()).isFalse();
+    exchange(0L);
+    assertThat(clock.isKnown()).isFalse();
+
+    clock.recordStoreReading(
+        "store", loop.getNanoTime(), getMachineNanos(9), loop.getTrueTimeMicros());
+    clock.adjust();
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void followerIgnoresAStepOfItsMachineWhileTheLeaderCommits() {
+    recordPeerOnOwnMachine("peer:0");
+    recordPeerOnOwnMachine("peer:1");
+    loop.setWallErrorMicros(60_000_000);
+
+    for (int step = 0; step < 240; step++) {
+      loop.pauseForMillis(250);
+      recordPeerOnOwnMachine("peer:0");
+      clock.observeCommittedTime(loop.getTrueTimeMicros());
+    }
+
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  private void recordPeerOnOwnMachine(String peer) {
+    long nowNanos = loop.getNanoTime();
+    clock.recordReading(peer, nowNanos, nowNanos, loop.getWallTimeMicros(), ClusterClock.UNKNOWN);
+    clock.adjust();
+  }
+
+  /** Returns the monotonic time of a machine. Index 0 is the own machine. */
+  private long getMachineNanos(int machineIndex) {
+    return loop.getNanoTime() + machineIndex * 60_000_000_000L;
   }
 
   /** Lets one polling interval pass, and reads peers whose wall clocks have these errors. */
@@ -149,7 +211,12 @@ class ClusterClockTest {
     loop.pauseForMillis(250);
     for (int port = 0; port < peerErrorsMicros.length; port++) {
       long wallMicros = loop.getTrueTimeMicros() + peerErrorsMicros[port];
-      clock.recordReading("peer:" + port, loop.getNanoTime(), wallMicros, ClusterClock.UNKNOWN);
+      clock.recordReading(
+          "peer:" + port,
+          loop.getNanoTime(),
+          getMachineNanos(port + 1),
+          wallMicros,
+          ClusterClock.UNKNOWN);
     }
     clock.adjust();
   }

@@ -23,7 +23,7 @@ class SoleRegistryClockTest {
   private static final long DAY_MICROS = 86_400_000_000L;
 
   @ParameterizedTest
-  @CsvSource({"0, 40", "1, 40", "3, 40", "3, -40"})
+  @CsvSource({"1, 40", "3, 40", "3, -40"})
   void stepOfTheOwnClockHasNoEffect(int storeCount, int stepDays) {
     TestRegistry registry = new TestRegistry(storeCount);
 
@@ -86,10 +86,69 @@ class SoleRegistryClockTest {
   void stepOfAMachineThatAlsoRunsAStoreNodeHasNoEffect(String nodeId) {
     TestRegistry registry = new TestRegistry(3);
 
+    registry.stores.get(nodeId).monotonicOffsetNanos = 0;
     registry.stores.get(nodeId).wallErrorMicros = DAY_MICROS;
     registry.loop.setWallErrorMicros(DAY_MICROS);
     registry.runCommand(_ -> {});
     registry.loop.runForMillis(1000);
+
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+  }
+
+  @Test
+  void stepOfTheOwnClockHasNoEffectAfterTheLastStoreNodeHasFailed() {
+    TestRegistry registry = new TestRegistry(1);
+    registry.stores.get("n0").kill();
+    registry.loop.runForMillis(6000);
+
+    registry.loop.setWallErrorMicros(40 * DAY_MICROS);
+    registry.loop.runForMillis(4000);
+
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void stepOfTheMachineOfMostNodesIsNeverCommitted(int localStoreCount) {
+    TestRegistry registry = createRegistryWithLocalStores(localStoreCount);
+
+    setMachineErrorMicros(registry, 40 * DAY_MICROS);
+    registry.loop.runForMillis(60_000);
+    setMachineErrorMicros(registry, 0);
+    registry.runCommand(_ -> {});
+
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1000", "false, 61000"})
+  void onlyMachineResumesWithThePresentTime(boolean isReported, long timeoutMillis) {
+    TestRegistry registry = createRegistryWithLocalStores(3);
+    registry.loop.runForMillis(50);
+    registry.committedEntries.clear();
+
+    if (isReported) {
+      registry.loop.suspendWithReportForMillis(600_000);
+    } else {
+      registry.loop.suspendForMillis(600_000);
+    }
+    long earliestMicros = registry.loop.getTrueTimeMicros() - 10_000;
+    registry.loop.runForMillis(timeoutMillis);
+
+    assertThat(registry.committedEntries)
+        .isNotEmpty()
+        .allMatch(entry -> LogEntry.decode(entry).clusterTimeMicros() > earliestMicros);
+  }
+
+  @Test
+  void firstTimeIsThatOfTheStoreNodesIfTheOwnClockIsWrong() {
+    TestRegistry registry = new TestRegistry(0, 40 * DAY_MICROS);
+    assertThat(registry.committedEntries).isEmpty();
+    assertThat(registry.node.isReady()).isTrue();
+
+    registry.startStore("n0", "zone0");
+    FakeStoreNode store = registry.startStore("n1", "zone1");
+    registry.loop.runUntil(2000, () -> store.getIncarnation() > 0);
 
     assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
   }
@@ -143,6 +202,23 @@ class SoleRegistryClockTest {
     registry.loop.runForMillis(100);
 
     assertThat(store.getReceived(RegistryMessage.WallTimeQuery.class)).hasSize(1);
+  }
+
+  /** Returns a registry with three store nodes, of which some share its machine. */
+  private static TestRegistry createRegistryWithLocalStores(int localStoreCount) {
+    TestRegistry registry = new TestRegistry(3);
+    registry.stores.values().stream()
+        .limit(localStoreCount)
+        .forEach(store -> store.monotonicOffsetNanos = 0);
+    registry.loop.runForMillis(1000);
+    return registry;
+  }
+
+  private static void setMachineErrorMicros(TestRegistry registry, long errorMicros) {
+    registry.loop.setWallErrorMicros(errorMicros);
+    registry.stores.values().stream()
+        .filter(store -> store.monotonicOffsetNanos == 0)
+        .forEach(store -> store.wallErrorMicros = errorMicros);
   }
 
   private static long getErrorMicros(TestRegistry registry) {

@@ -463,7 +463,7 @@ public final class RegistrySession implements NodeSession {
           connections.sendTo(
               sender,
               new NodeMessage.WallTimeReply(
-                  self.nodeId(), query.sentNanos(), loop.getWallTimeMicros()));
+                  self.nodeId(), query.sentNanos(), loop.getNanoTime(), loop.getWallTimeMicros()));
 
       case RegistryMessage.NotLeader _,
           RegistryMessage.Voters _,

@@ -1,0 +1,35 @@
+package dev.genlock.registry.testing;
+
+import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.node.RegistryNode;
+
+/** Supplies the second clock without which a sole registry node does not lead. */
+public final class StoreClock {
+  private StoreClock() {}
+
+  /** Passes {@code node} the time of {@code loop}, as a store node on another machine would. */
+  public static void sendReading(RegistryNode node, EventLoop loop) {
+    long nowNanos = loop.getNanoTime();
+    byte[] frame =
+        MessageCodec.encodeFrame(
+            new NodeMessage.WallTimeReply(
+                "store", nowNanos, nowNanos + 60_000_000_000L, loop.getWallTimeMicros()));
+    node.accept(new DiscardingConnection(loop)).onFrame(frame, 0, frame.length);
+  }
+
+  private record DiscardingConnection(EventLoop getLoop) implements Connection {
+    @Override
+    public void send(byte[] frame, int offset, int length) {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
