@@ -9,24 +9,21 @@ import dev.genlock.location.FileEntry;
 import dev.genlock.location.LocalLocation;
 import dev.genlock.location.S3Location;
 import dev.genlock.protocol.admin.CatalogReply;
-import dev.genlock.protocol.transport.Connection;
 import dev.genlock.registry.catalog.machine.CatalogExport;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -55,7 +52,6 @@ public final class BackupDirectory {
       Pattern.compile("source-\\d+(-\\d+)?\\.rows|\\.genlock-.*\\.tmp");
 
   private static final String SEPARATOR = "  ";
-  private static final int BUFFER_BYTES = 64 << 10;
 
   private static final JsonMapper MAPPER =
       JsonCodec.getMapper()
@@ -77,12 +73,24 @@ public final class BackupDirectory {
           path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
     // The catalog's file, empty until the end, keeps a concurrent backup out.
-    if (!directory.listChildren().isEmpty()
-        || !directory.resolve(CATALOG_FILE).createBytes(new byte[0])) {
+    if (!directory.listChildren().isEmpty() || !createEmptyFile(directory.resolve(CATALOG_FILE))) {
       throw GenlockException.invalidArgument(
           "--output " + directory + " is not empty; name a new or empty directory");
     }
     return new BackupDirectory(directory);
+  }
+
+  /** Unlike {@link DataLocation#createFile}, this needs no hard link. */
+  private static boolean createEmptyFile(DataLocation file) throws IOException {
+    if (!(file instanceof LocalLocation(Path path))) {
+      return file.createBytes(new byte[0]);
+    }
+    try {
+      Files.createFile(path);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
   }
 
   static boolean isComplete(DataLocation directory) throws IOException {
@@ -135,7 +143,7 @@ public final class BackupDirectory {
     }
     BackupDirectory backup = new BackupDirectory(directory);
     for (String line :
-        new String(checksumFile.readBytes(), StandardCharsets.ISO_8859_1).lines().toList()) {
+        new String(readBytes(checksumFile), StandardCharsets.ISO_8859_1).lines().toList()) {
       String[] fields = line.split(SEPARATOR, 2);
       if (fields.length == 2) {
         backup.checksumsByFileName.put(fields[1], fields[0]);
@@ -172,8 +180,9 @@ public final class BackupDirectory {
   }
 
   /**
-   * Takes over a row file of {@code base}, unless it is missing or damaged, which would damage
-   * every later backup. It is read for that, unless it is in S3 and still has {@code objectTag}.
+   * Takes over a row file of {@code base}, unless it cannot be linked, or is unreadable or damaged,
+   * which would damage every later backup. It is read for that, unless it is in S3 and still has
+   * {@code objectTag}.
    */
   boolean tryReuseRows(BackupDirectory base, String fileName, @Nullable String objectTag)
       throws IOException {
@@ -183,10 +192,10 @@ public final class BackupDirectory {
     }
     try {
       if (objectTag == null || !objectTag.equals(base.findObjectTag(fileName))) {
-        base.readRows(fileName, _ -> {});
+        base.verifyRows(fileName, _ -> {});
       }
       directory.resolve(fileName).copyFrom(base.directory.resolve(fileName));
-    } catch (NoSuchFileException | GenlockException e) {
+    } catch (IOException | GenlockException e) {
       return false;
     }
     checksumsByFileName.put(fileName, checksum);
@@ -234,13 +243,14 @@ public final class BackupDirectory {
     return index;
   }
 
-  /** Returns whether the index exists and has its checksum. Without it, no file can be used. */
-  boolean hasIntactIndex() throws IOException {
+  /** Opens a complete backup, or returns null if its index, which every use needs, is unusable. */
+  static @Nullable BackupDirectory openIfIntact(DataLocation directory) {
     try {
-      readFile(INDEX_FILE);
-      return true;
-    } catch (NoSuchFileException | GenlockException e) {
-      return false;
+      BackupDirectory backup = open(directory);
+      backup.readFile(INDEX_FILE);
+      return backup;
+    } catch (IOException | GenlockException e) {
+      return null;
     }
   }
 
@@ -273,27 +283,54 @@ public final class BackupDirectory {
         : CatalogExport.decodeCatalog(readCatalog()).completeErasures(records);
   }
 
-  /** Passes on the row blocks. The checksum is known only after the last. */
-  void readRows(String fileName, Consumer<byte[]> consumer) throws IOException {
+  /**
+   * Verifies a row file, and returns the checksums for {@link #readRows}. The file's checksum is
+   * known only after its last block, so {@code inspector} may receive damaged ones: its results and
+   * its exception count only if the file is intact.
+   */
+  List<BlockChecksum> verifyRows(String fileName, Consumer<byte[]> inspector) throws IOException {
+    DataLocation file = directory.resolve(fileName);
     MessageDigest digest = createDigest();
-    try (DataInputStream input =
-        new DataInputStream(
-            new BufferedInputStream(
-                new DigestInputStream(directory.resolve(fileName).openInput(), digest),
-                BUFFER_BYTES))) {
-      for (int length = input.readInt(); length != 0; length = input.readInt()) {
-        if (length < 0 || length > Connection.MAX_FRAME_BYTES) {
-          throw createDamageError(fileName, "it has a block of length " + length);
-        }
-        byte[] block = new byte[length];
-        input.readFully(block);
-        consumer.accept(block);
-      }
-      input.transferTo(OutputStream.nullOutputStream());
-    } catch (EOFException e) {
-      throw createDamageError(fileName, "it is truncated");
-    }
+    List<BlockChecksum> checksums = new ArrayList<>();
+    List<RuntimeException> failures = new ArrayList<>();
+    RowFileReader.readBlocks(
+        file,
+        new DigestInputStream(file.openInput(), digest),
+        block -> {
+          checksums.add(BlockChecksum.compute(block));
+          try {
+            if (failures.isEmpty()) {
+              inspector.accept(block);
+            }
+          } catch (RuntimeException e) {
+            failures.add(e);
+          }
+        });
     verifyChecksum(fileName, digest.digest());
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+    return checksums;
+  }
+
+  /** Passes on each row block once it has matched its entry in {@code checksums}. */
+  void readRows(String fileName, List<BlockChecksum> checksums, Consumer<byte[]> consumer)
+      throws IOException {
+    DataLocation file = directory.resolve(fileName);
+    String defect = "it has changed since it was verified";
+    Iterator<BlockChecksum> expected = checksums.iterator();
+    RowFileReader.readBlocks(
+        file,
+        file.openInput(),
+        block -> {
+          if (!expected.hasNext() || !expected.next().equals(BlockChecksum.compute(block))) {
+            throw createDamageError(file, defect);
+          }
+          consumer.accept(block);
+        });
+    if (expected.hasNext()) {
+      throw createDamageError(file, defect);
+    }
   }
 
   static int countRows(byte[] block) {
@@ -310,7 +347,7 @@ public final class BackupDirectory {
   }
 
   private byte[] readFile(String fileName) throws IOException {
-    byte[] content = directory.resolve(fileName).readBytes();
+    byte[] content = readBytes(directory.resolve(fileName));
     verifyChecksum(fileName, createDigest().digest(content));
     return content;
   }
@@ -320,13 +357,28 @@ public final class BackupDirectory {
     String expected = checksumsByFileName.getOrDefault(fileName, "none");
     if (!actual.equals(expected)) {
       throw createDamageError(
-          fileName,
+          directory.resolve(fileName),
           "its checksum is %s, but %s lists %s".formatted(actual, CHECKSUM_FILE, expected));
     }
   }
 
-  private GenlockException createDamageError(String fileName, String defect) {
-    return GenlockException.invalidArgument(directory.resolve(fileName) + " is damaged: " + defect);
+  private static byte[] readBytes(DataLocation file) throws IOException {
+    try {
+      return file.readBytes();
+    } catch (IOException e) {
+      throw createReadError(file, e);
+    }
+  }
+
+  static GenlockException createDamageError(DataLocation file, String defect) {
+    return GenlockException.invalidArgument(file + " is damaged: " + defect);
+  }
+
+  /** The JDK reports a failed read, such as EIO, with the base class and without the file. */
+  static IOException createReadError(DataLocation file, IOException cause) {
+    return cause.getClass() == IOException.class
+        ? new IOException("cannot read " + file + ": " + cause.getMessage(), cause)
+        : cause;
   }
 
   static MessageDigest createDigest() {

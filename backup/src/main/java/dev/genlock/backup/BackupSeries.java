@@ -30,9 +30,9 @@ public final class BackupSeries {
 
   /** Opens the backup in {@code location} or, if that is a series, its newest complete backup. */
   public static BackupDirectory openBackup(DataLocation location) throws IOException {
-    BackupDirectory newest =
+    DataLocation newest =
         BackupDirectory.isComplete(location) ? null : new BackupSeries(location).findNewestBackup();
-    return newest == null ? BackupDirectory.open(location) : newest;
+    return BackupDirectory.open(newest == null ? location : newest);
   }
 
   /**
@@ -50,12 +50,12 @@ public final class BackupSeries {
     BackupDirectory base = findBase(onDamagedBackup);
     writer.checkBase(base);
     String name = NAME_FORMAT.format(writer.getStartTime());
-    BackupDirectory newest = findNewestBackup();
-    if (newest != null && name.compareTo(newest.getLocation().getName()) <= 0) {
+    DataLocation newest = findNewestBackup();
+    if (newest != null && name.compareTo(newest.getName()) <= 0) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
           "%s is not older than this backup, %s; check the cluster's time, and that only one schedule uses the directory"
-              .formatted(newest.getLocation(), name));
+              .formatted(newest, name));
     }
     BackupDirectory directory = BackupDirectory.create(root.resolve(name));
     try {
@@ -83,8 +83,7 @@ public final class BackupSeries {
       }
       if (completeCount >= keptCount) {
         BackupDirectory.delete(directory);
-      } else if (BackupDirectory.isComplete(directory)
-          && BackupDirectory.open(directory).hasIntactIndex()) {
+      } else if (BackupDirectory.openIfIntact(directory) != null) {
         completeCount++;
       }
     }
@@ -93,28 +92,25 @@ public final class BackupSeries {
   private @Nullable BackupDirectory findBase(Consumer<DataLocation> onDamagedBackup)
       throws IOException {
     for (DataLocation directory : listNewestFirst()) {
-      BackupDirectory backup = openIfComplete(directory);
-      if (backup != null && backup.hasIntactIndex()) {
-        return backup;
-      } else if (backup != null) {
+      if (isCompleteBackup(directory)) {
+        BackupDirectory backup = BackupDirectory.openIfIntact(directory);
+        if (backup != null) {
+          return backup;
+        }
         onDamagedBackup.accept(directory);
       }
     }
     return null;
   }
 
-  private static @Nullable BackupDirectory openIfComplete(DataLocation directory)
-      throws IOException {
-    return BackupDirectory.hasBackup(directory) && BackupDirectory.isComplete(directory)
-        ? BackupDirectory.open(directory)
-        : null;
+  private static boolean isCompleteBackup(DataLocation directory) throws IOException {
+    return BackupDirectory.hasBackup(directory) && BackupDirectory.isComplete(directory);
   }
 
-  private @Nullable BackupDirectory findNewestBackup() throws IOException {
+  private @Nullable DataLocation findNewestBackup() throws IOException {
     for (DataLocation directory : listNewestFirst()) {
-      BackupDirectory backup = openIfComplete(directory);
-      if (backup != null) {
-        return backup;
+      if (isCompleteBackup(directory)) {
+        return directory;
       }
     }
     return null;

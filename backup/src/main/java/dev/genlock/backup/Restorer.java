@@ -44,6 +44,8 @@ public final class Restorer {
 
   private record RowFile(CatalogReply.SourceTable table, String name) {}
 
+  private record VerifiedFile(RowFile file, List<BlockChecksum> checksums) {}
+
   private final BackupDirectory directory;
   private final Options options;
   private final RowProgress progress;
@@ -54,6 +56,7 @@ public final class Restorer {
   private final Map<String, AdminRequest.RetentionChange> retentionChanges;
   private final List<List<Erasure>> exports;
   private final List<Erasure> backupErasures;
+  private final List<VerifiedFile> verifiedFiles;
 
   /** Verifies every file of the backup, without a cluster. */
   public Restorer(BackupDirectory directory, Options options, RowProgress progress)
@@ -70,7 +73,7 @@ public final class Restorer {
     exports = readExports(options.erasureLocations(), directory);
     backupErasures = directory.readErasures();
     progress.startPhase("Verifying", index.countRows());
-    readBlocks((table, block) -> progress.addRows(retentions.recordRows(table.tableId(), block)));
+    verifiedFiles = verifyFiles();
   }
 
   /** Restores into an empty cluster, or one whose restore of this backup was interrupted. */
@@ -119,8 +122,7 @@ public final class Restorer {
     return index;
   }
 
-  private void readBlocks(BiConsumer<CatalogReply.SourceTable, byte[]> consumer)
-      throws IOException, InterruptedException {
+  private List<VerifiedFile> verifyFiles() throws IOException, InterruptedException {
     List<RowFile> files =
         index.sources().stream()
             .flatMap(
@@ -128,10 +130,27 @@ public final class Restorer {
                     source.listFileNames().stream().map(name -> new RowFile(source.table(), name)))
             .toList();
     try (Workers workers = new Workers(CONCURRENT_FILE_COUNT)) {
-      workers.runTasks(
+      return workers.runTasks(
           files,
-          file -> {
-            directory.readRows(file.name(), block -> consumer.accept(file.table(), block));
+          file ->
+              new VerifiedFile(
+                  file,
+                  directory.verifyRows(
+                      file.name(),
+                      block ->
+                          progress.addRows(retentions.recordRows(file.table().tableId(), block)))));
+    }
+  }
+
+  private void readBlocks(BiConsumer<CatalogReply.SourceTable, byte[]> consumer)
+      throws IOException, InterruptedException {
+    try (Workers workers = new Workers(CONCURRENT_FILE_COUNT)) {
+      workers.runTasks(
+          verifiedFiles,
+          verified -> {
+            RowFile file = verified.file();
+            directory.readRows(
+                file.name(), verified.checksums(), block -> consumer.accept(file.table(), block));
             return file;
           });
     }

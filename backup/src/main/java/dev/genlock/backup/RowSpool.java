@@ -14,9 +14,9 @@ import dev.genlock.store.state.MergeInput;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.VersionScan;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ final class RowSpool implements AutoCloseable {
 
   private final Path directory;
   private final Map<Integer, Integer> versionIdsBySourceId = new TreeMap<>();
-  private final Map<Path, Integer> blockCounts = new HashMap<>();
+  private final Map<Path, List<BlockChecksum>> checksumsByFile = new HashMap<>();
   private final List<String> omissions = new ArrayList<>();
   private final Set<Integer> incompleteShardIds;
   private final Map<Integer, Long> recoveryEpochsByShardId;
@@ -123,14 +123,18 @@ final class RowSpool implements AutoCloseable {
    */
   void drainRows(int sourceId, Consumer<byte[]> consumer) {
     Path file = getFile(sourceId, versionIdsBySourceId.getOrDefault(sourceId, sourceId));
-    int blockCount = blockCounts.getOrDefault(file, 0);
-    if (blockCount == 0) {
+    List<BlockChecksum> checksums = checksumsByFile.get(file);
+    if (checksums == null) {
       return;
     }
-    try (DataInputStream input = new DataInputStream(Files.newInputStream(file, DELETE_ON_CLOSE))) {
-      for (int index = 0; index < blockCount; index++) {
-        byte[] block = new byte[input.readInt()];
-        input.readFully(block);
+    try (InputStream input = Files.newInputStream(file, DELETE_ON_CLOSE)) {
+      for (BlockChecksum expected : checksums) {
+        byte[] block = input.readNBytes(expected.length());
+        if (!BlockChecksum.compute(block).equals(expected)) {
+          throw BackupDirectory.createDamageError(
+              DataLocation.of(file),
+              "it differs from what was written; use another disk for --output");
+        }
         consumer.accept(block);
       }
     } catch (IOException e) {
@@ -148,8 +152,7 @@ final class RowSpool implements AutoCloseable {
     Path file = getFile(sourceId, versionId);
     RowBlockWriter page = new RowBlockWriter();
     RowBlockWriter block = new RowBlockWriter();
-    try (DataOutputStream output =
-        new DataOutputStream(Files.newOutputStream(file, CREATE, APPEND))) {
+    try (OutputStream output = Files.newOutputStream(file, CREATE, APPEND)) {
       for (; !scan.isFinished(); page.clear(), block.clear()) {
         scan.readPage(BLOCK_BYTES, sourceId, page);
         for (RowBlockReader row = page.createReader(); row.next(); ) {
@@ -158,9 +161,10 @@ final class RowSpool implements AutoCloseable {
           }
         }
         byte[] sourceRows = DerivedColumns.removeColumns(block);
-        output.writeInt(sourceRows.length);
         output.write(sourceRows);
-        blockCounts.merge(file, 1, Integer::sum);
+        checksumsByFile
+            .computeIfAbsent(file, _ -> new ArrayList<>())
+            .add(BlockChecksum.compute(sourceRows));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

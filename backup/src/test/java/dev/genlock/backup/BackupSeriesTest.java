@@ -78,6 +78,9 @@ class BackupSeriesTest {
     Path intact = createFiles(resolveDay(1), BACKUP_FILES);
     Files.writeString(createFiles(resolveDay(2), BACKUP_FILES).resolve("backup.json"), "damaged");
     Files.delete(createFiles(resolveDay(3), BACKUP_FILES).resolve("backup.json"));
+    Path unreadable = createFiles(resolveDay(4), BACKUP_FILES).resolve("SHA256SUMS");
+    Files.delete(unreadable);
+    Files.createDirectory(unreadable);
 
     keepNewestBackup();
 

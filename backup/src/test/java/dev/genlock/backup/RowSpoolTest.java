@@ -1,6 +1,7 @@
 package dev.genlock.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.InitialLoad;
@@ -17,6 +18,7 @@ import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +106,23 @@ class RowSpoolTest {
       spool.drainRows(SOURCE_ID, blocks::add);
       assertThat(blocks).noneMatch(block -> new RowBlockReader(block).next());
       assertThat(spool.getOmissions()).containsExactly("orders@1 in shard 2");
+    }
+  }
+
+  @Test
+  void damagedFileReachesNoConsumer() throws IOException {
+    try (RowSpool spool = new RowSpool(directory, Map.of(), List.of(), Map.of())) {
+      spool.addShard(createShard(2, OLDER, 15, 40));
+      Path file = spool.getDirectory().resolve(SOURCE_ID + "-" + OLDER.tableId());
+      byte[] content = Files.readAllBytes(file);
+      content[content.length - 1] ^= 1;
+      Files.write(file, content);
+      List<byte[]> blocks = new ArrayList<>();
+
+      assertThatThrownBy(() -> spool.drainRows(SOURCE_ID, blocks::add))
+          .hasMessageContaining(file + " is damaged");
+
+      assertThat(blocks).isEmpty();
     }
   }
 
