@@ -53,6 +53,11 @@
       <artifactId>genlock-store</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -46,5 +46,10 @@
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -9,6 +9,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.launcher.cluster.JavaCommand;
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -221,7 +222,7 @@ class ChangeStreamEndToEndTest {
             "--source=" + name + "_rows@1",
             "--topic=" + name + ".public.couriers",
             "--kafka-servers=" + broker.getAddress(),
-            "--metrics-port=" + TestBroker.findFreePort(),
+            "--metrics-port=" + FreePorts.findPort(),
             "--stores=" + cluster.getProcesses().getStoreAddresses().getFirst()));
     command.addAll(List.of(options));
     ingestNodes.put(

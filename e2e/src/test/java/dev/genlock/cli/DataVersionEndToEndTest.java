@@ -34,6 +34,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Repairs bad data on a cluster of real processes: replace loads, rollbacks and corrections. */
 class DataVersionEndToEndTest {
+  /** Longer than any two pushes take, and shorter than the 30 s for which a correction waits. */
+  private static final Duration FUTURE_ROW_OFFSET = Duration.ofSeconds(20);
+
   private static final Instant DAY_1 = Instant.parse("2026-06-01T00:00:00Z");
   private static final Instant DAY_2 = Instant.parse("2026-06-02T00:00:00Z");
   private static final Instant DAY_3 = Instant.parse("2026-06-03T00:00:00Z");
@@ -170,7 +173,7 @@ class DataVersionEndToEndTest {
   void overwriteWaitsForARowFromTheFutureAndItsReplayLoses() throws IOException {
     applySource("corrected");
     Instant now = Instant.now();
-    Instant future = now.plusSeconds(5);
+    Instant future = now.plus(FUTURE_ROW_OFFSET);
     String laterRow = formatRow(1, future, -1);
     cluster.runForJson("push", "corrected_stats@1", laterRow);
     CommandResult lost =
@@ -178,6 +181,7 @@ class DataVersionEndToEndTest {
     assertThat(lost.stdout()).contains("1 of them superseded");
     assertThat(lost.stderr()).contains("warning: 1 row is superseded", "--overwrite");
 
+    assertThat(future).isInTheFuture();
     CommandResult correction =
         cluster
             .runCommand("push", "corrected_stats@1", formatRow(1, now, 100), "--overwrite")
@@ -278,8 +282,10 @@ class DataVersionEndToEndTest {
     applySource("saved");
     replace("saved_stats@1", writeSnapshot(DAY_1, 100, 1, 2, 3));
     replace("saved_stats@1", writeSnapshot(DAY_2, 200, 1, 2));
-    String badRow = formatRow(2, Instant.now().plusSeconds(2), -1);
+    Instant future = Instant.now().plus(FUTURE_ROW_OFFSET);
+    String badRow = formatRow(2, future, -1);
     cluster.runForJson("push", "saved_stats@1", badRow);
+    assertThat(future).isInTheFuture();
     cluster.runForJson("push", "saved_stats@1", formatRow(2, DAY_3, 202), "--overwrite");
     Path backup = directory.resolve("backup");
     try (ReplaceLoad unsealed = beginReplace("saved_stats", DAY_3)) {

@@ -70,11 +70,11 @@ class ErasureEndToEndTest {
     Path export = directory.resolve("erasures");
     try (TestCluster cluster = new TestCluster(options.withStoreNodeCount(4))) {
       writeRows(cluster);
-      // The erasure waits for this time.
-      Instant futureTime = Instant.now().plusSeconds(60);
+      assertBadInputErasesNothing(cluster);
+      // The erasure waits for this time. A backup and the kill of a node must precede it.
+      Instant futureTime = Instant.now().plusSeconds(120);
       push(cluster, "trips@1", formatRow(CUSTOMER, 2, futureTime, SECRET));
       cluster.runCommand("backup", "-o", earlierBackup).assertSuccess();
-      assertBadInputErasesNothing(cluster);
 
       eraseWhileANodeIsDown(cluster, futureTime);
 

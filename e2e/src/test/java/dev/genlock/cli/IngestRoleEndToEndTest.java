@@ -18,6 +18,7 @@ import dev.genlock.launcher.cluster.LocalCluster;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.security.ClientCredentials;
 import dev.genlock.protocol.security.NodeCredentials;
+import dev.genlock.testing.FreePorts;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,7 +64,7 @@ class IngestRoleEndToEndTest extends KafkaFixture {
             Map.of(),
             directory.resolve("backlog.log"),
             "--kafka-servers=" + broker.getAddress(),
-            "--metrics-port=" + TestBroker.findFreePort());
+            "--metrics-port=" + FreePorts.findPort());
     try {
       // Parsing 1 GB takes as long as the CPUs allow, so TIMEOUT applies to each checkpoint.
       for (long position = 0; position < recordCount; ) {
@@ -90,7 +91,7 @@ class IngestRoleEndToEndTest extends KafkaFixture {
             Map.of(),
             directory.resolve("sigterm.log"),
             "--kafka-servers=" + broker.getAddress(),
-            "--metrics-port=" + TestBroker.findFreePort());
+            "--metrics-port=" + FreePorts.findPort());
     Future<?> producing =
         ForkJoinPool.commonPool()
             .submit(
@@ -138,7 +139,7 @@ class IngestRoleEndToEndTest extends KafkaFixture {
             directory.resolve("client.properties"),
             "\uFEFFbootstrap.servers=" + broker.getAddress());
     Path log = directory.resolve("ingest.log");
-    int metricsPort = TestBroker.findFreePort();
+    int metricsPort = FreePorts.findPort();
     Process process =
         startServer(
             cluster.getProcesses(),
@@ -220,7 +221,7 @@ class IngestRoleEndToEndTest extends KafkaFixture {
               environment,
               directory.resolve("secure.log"),
               "--kafka-servers=" + broker.getAddress(),
-              "--metrics-port=" + TestBroker.findFreePort());
+              "--metrics-port=" + FreePorts.findPort());
       try {
         waitUntil(
             () ->
@@ -329,7 +330,7 @@ class IngestRoleEndToEndTest extends KafkaFixture {
             "avro",
             "--schema-registry=" + url,
             "--start-from=" + now.minusSeconds(30),
-            "--metrics-port=" + TestBroker.findFreePort());
+            "--metrics-port=" + FreePorts.findPort());
     try {
       waitUntil(
           () -> assertThat(Files.readString(log)).contains("Waiting for the schema registry"));

@@ -1,9 +1,8 @@
 package dev.genlock.cli;
 
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -37,11 +36,11 @@ final class TestBroker implements AutoCloseable {
 
   /** Starts a broker, with the topics in {@code directory/kafka} if that exists. */
   TestBroker(Path directory) throws IOException {
-    address = "127.0.0.1:" + findFreePort();
-    String controllerAddress = "127.0.0.1:" + findFreePort();
+    address = "127.0.0.1:" + FreePorts.findPort();
+    String controllerAddress = "127.0.0.1:" + FreePorts.findPort();
     properties.put("process.roles", "broker,controller");
     properties.put("node.id", "1");
-    secureAddress = "127.0.0.1:" + findFreePort();
+    secureAddress = "127.0.0.1:" + FreePorts.findPort();
     certificate = directory.resolve("broker-credentials").resolve("ca.pem");
     properties.put(
         "listeners",
@@ -130,12 +129,6 @@ final class TestBroker implements AutoCloseable {
   /** Returns the certificate of the broker's authority, whose directory has its credentials. */
   Path getCertificate() {
     return certificate;
-  }
-
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   String getAddress() {

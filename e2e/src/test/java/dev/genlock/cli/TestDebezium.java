@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ final class TestDebezium implements AutoCloseable {
       Path.of("../tools/debezium/target/dependency").toAbsolutePath();
 
   private final Path directory;
-  private final int databasePort = TestBroker.findFreePort();
+  private final int databasePort = FreePorts.findPort();
   private final List<Process> processes = new ArrayList<>();
 
   TestDebezium(Path directory) throws Exception {
@@ -86,7 +87,7 @@ final class TestDebezium implements AutoCloseable {
             key.converter=org.apache.kafka.connect.json.JsonConverter
             value.converter=org.apache.kafka.connect.json.JsonConverter
             """
-                .formatted(brokerAddress, TestBroker.findFreePort())));
+                .formatted(brokerAddress, FreePorts.findPort())));
     for (Map.Entry<String, String> connector : propertiesByName.entrySet()) {
       command.add(
           writeProperties(

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayClient;
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,8 +126,7 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
     List<String> command = KafkaFixture.createIngestCommand(cluster.getProcesses(), topic);
     command.addAll(
         List.of(
-            "--kafka-servers=" + broker.getAddress(),
-            "--metrics-port=" + TestBroker.findFreePort()));
+            "--kafka-servers=" + broker.getAddress(), "--metrics-port=" + FreePorts.findPort()));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(release.getFile(topic + ".log").toFile())

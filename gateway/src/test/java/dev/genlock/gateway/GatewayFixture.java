@@ -15,19 +15,18 @@ import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.server.StoreServer;
 import dev.genlock.store.server.StoreSettings;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.testing.FreePorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A gateway, one registry node and one store node in this JVM, and an HTTP client for them. */
@@ -175,17 +174,10 @@ final class GatewayFixture implements AutoCloseable {
     }
   }
 
-  private static List<Address> findFreeAddresses(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    while (sockets.size() < count) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    List<Address> addresses = new ArrayList<>();
-    for (ServerSocket socket : sockets) {
-      addresses.add(new Address("127.0.0.1", socket.getLocalPort()));
-      socket.close();
-    }
-    return addresses;
+  private static List<Address> findFreeAddresses(int count) {
+    return Stream.generate(() -> new Address("127.0.0.1", FreePorts.findPort()))
+        .limit(count)
+        .toList();
   }
 
   @Override

@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +32,7 @@ public final class S3Server {
   private final S3Client client;
 
   private S3Server() throws IOException {
-    String address = "127.0.0.1:" + findFreePort();
+    String address = "127.0.0.1:" + FreePorts.findPort();
     endpoint = "http://" + address;
     Path directory = Files.createTempDirectory("genlock-s3-");
     ProcessBuilder builder =
@@ -93,12 +91,6 @@ public final class S3Server {
     String name = "test-" + UUID.randomUUID();
     client.createBucket(request -> request.bucket(name));
     return "s3://" + name;
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   private static void stopServer(Process process, Path directory) {

@@ -28,9 +28,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,8 +116,16 @@ class BenchmarkTest {
   @Test
   void workersMergeIntoOneRunAtTheTotalRate(@TempDir Path directory) throws Exception {
     ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, _ -> {});
-    Instant startTime = Instant.now().plusSeconds(10);
     List<Path> files = List.of(directory.resolve("0.json"), directory.resolve("1.json"));
+    AtomicInteger readyCount = new AtomicInteger();
+    CompletableFuture<Instant> startTime = new CompletableFuture<>();
+    Supplier<Instant> waitForAllWorkers =
+        () -> {
+          if (readyCount.incrementAndGet() == files.size()) {
+            startTime.complete(Instant.now().plusSeconds(5));
+          }
+          return startTime.orTimeout(5, TimeUnit.MINUTES).join();
+        };
     Address echoAddress =
         new Address("127.0.0.1", ClusterOptions.DEFAULT.withFreeBasePort().basePort());
     try (EchoServer _ = new EchoServer(echoAddress);
@@ -130,7 +142,7 @@ class BenchmarkTest {
                       network -> new EchoTarget(WORKLOAD, List.of(echoAddress), network),
                       share,
                       "machine-" + share.index(),
-                      startTime,
+                      waitForAllWorkers,
                       List.of(200.0),
                       files.get(share.index()),
                       _ -> {});

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,8 @@ public final class DistributedBench {
 
   /**
    * Runs one worker against a cluster that {@link ClusterSetup} has prepared. Each rate has its own
-   * warm-up and measurement, and the first warm-up begins at {@code startTime}. The peer's runs
-   * follow Genlock's.
+   * warm-up and measurement, and the first warm-up begins at the time that {@code chooseStartTime}
+   * returns once the worker is ready. The peer's runs follow Genlock's.
    */
   public static void runWorker(
       Workload workload,
@@ -60,7 +61,7 @@ public final class DistributedBench {
       @Nullable Function<Network, Target> createPeer,
       WorkerShare share,
       String machineName,
-      Instant startTime,
+      Supplier<Instant> chooseStartTime,
       List<Double> rates,
       Path resultFile,
       Consumer<String> progress)
@@ -69,6 +70,7 @@ public final class DistributedBench {
     EventLog events = new EventLog(progress);
     List<RunRecord> runs = new ArrayList<>();
     List<RunRecord> peerRuns = new ArrayList<>();
+    Instant startTime;
     // An unwritable path fails now, and not after the run.
     Files.write(resultFile, new byte[0]);
     try (NettyNetwork network = new NettyNetwork()) {
@@ -92,6 +94,7 @@ public final class DistributedBench {
         target.loadFirstManifest();
         // Otherwise the first young collections of the run would copy all that the start created.
         System.gc();
+        startTime = chooseStartTime.get();
         startNanos = waitForStart(startTime, spec.measurement());
         if (rollouts != null) {
           rollouts.start();

@@ -265,7 +265,7 @@ public final class BenchCommand implements ToolCommand {
           createEchoFactory(workload),
           new WorkerShare(index, count, writerCount),
           machineName == null ? InetAddress.getLocalHost().getHostName() : machineName,
-          startTime,
+          () -> startTime,
           workloadOptions.getRates(workload),
           resultFile,
           output::printMessage);

@@ -20,19 +20,18 @@ import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.server.StoreServer;
 import dev.genlock.store.server.StoreSettings;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.testing.FreePorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,14 +103,7 @@ class ScenarioTest {
         .count();
   }
 
-  private static List<Address> findFreeAddresses(int count) throws IOException {
-    if (count == 0) {
-      return new ArrayList<>();
-    }
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-      List<Address> addresses = findFreeAddresses(count - 1);
-      addresses.add(new Address(HOST, socket.getLocalPort()));
-      return addresses;
-    }
+  private static List<Address> findFreeAddresses(int count) {
+    return Stream.generate(() -> new Address(HOST, FreePorts.findPort())).limit(count).toList();
   }
 }

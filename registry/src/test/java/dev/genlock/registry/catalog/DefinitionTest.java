@@ -1,7 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
@@ -44,6 +42,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DefinitionTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");

@@ -9,7 +9,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.consensus.LogListener;
-import dev.genlock.registry.testing.FreePorts;
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.registry.consensus.LogListener;
-import dev.genlock.registry.testing.FreePorts;
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.registry.node.RegistryNodeSettings;
-import dev.genlock.registry.testing.FreePorts;
+import dev.genlock.testing.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

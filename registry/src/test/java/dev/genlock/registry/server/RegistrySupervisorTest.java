@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.registry.node.RegistryNodeSettings;
-import dev.genlock.registry.testing.FreePorts;
+import dev.genlock.testing.FreePorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
