@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Writes the archive that UpgradeEndToEndTest opens: the data directory of a killed cluster, a
-# backup of it, its Kafka topics, and the answers that the cluster gave. KAFKA_CLASSPATH names the
-# jars of a Kafka release, such as 'kafka/libs/*', and JAVA_HOME a JDK.
+# backup of it, its history, its Kafka topics, and the answers that the cluster gave. It needs release
+# 0.4.0 or later. KAFKA_CLASSPATH names the jars of a Kafka release, such as 'kafka/libs/*', and
+# JAVA_HOME a JDK.
 set -euo pipefail
 
 if (($# != 2)); then
@@ -179,7 +180,7 @@ generate_amounts 1 55 2023-02-01T00:00:00Z 2 | load_snapshot price_stats@1 2023-
 # Corrects keys $1 to $1 + 3: backwards in time, at the same time, by a delete, and a future row.
 correct_prices() {
   generate_amounts "$1" $(($1 + 2)) 2023-07-01T00:00:00Z 99 >"replaced-$1.jsonl"
-  generate_amounts $(($1 + 3)) $(($1 + 3)) "$(date -u -d '+4 minutes' +%FT%TZ)" 99 >>"replaced-$1.jsonl"
+  generate_amounts $(($1 + 3)) $(($1 + 3)) "$(date -u -d '+15 seconds' +%FT%TZ)" 99 >>"replaced-$1.jsonl"
   "$genlock" push price_stats@1 "replaced-$1.jsonl"
   {
     generate_amounts "$1" "$1" 2023-06-01T00:00:00Z 4
@@ -211,6 +212,48 @@ post_json $writer/checkpoint \
   "{\"token\": $token, \"positions\": {\"p0\": 9}, \"skipped\": [{\"partition\": \"p0\", \"from\": 5, \"to\": 9}]}"
 "$genlock" manifest create 'click@1:*' -o manifest-click.json
 
+# Prints the orders $1 to $2. Shop 1 gets every second one, and each belongs to one of three cities.
+generate_orders() {
+  jq -nc --argjson from "$1" --argjson to "$2" 'range($from; $to + 1) | {
+    order_id: ., shop_id: (if . % 2 == 0 then 1 else . % 60 end), city_name: "city \(. % 3)",
+    event_time: (1700000000 + . * 3600 | todate), amount: (. / 4)}'
+}
+
+"$genlock" apply - <<'END'
+sources:
+  - name: orders
+    timestamp_field: event_time
+    event_id: order_id
+    groupings: [{entities: [shop], retention: 36500d}, {entities: [city], retention: 36500d}]
+    max_lag: never
+    max_idle: 36500d
+    columns: [{name: order_id, type: int64}, {name: amount, type: float64}]
+views:
+  - name: shop_orders
+    source: orders
+    group_by: [shop]
+    max_staleness: never
+    features:
+      - {name: count, type: int64, function: count, window: 30000d, step: 100d}
+      - {name: spent, type: float64, function: sum, expression: amount, window: 30000d, step: 100d}
+      - {name: recent, type: list<float64>, function: last_n, limit: 3, expression: amount, window: 30000d, step: 100d}
+  - name: city_orders
+    source: orders
+    group_by: [city]
+    max_staleness: never
+    features:
+      - {name: shops, type: int64, function: distinct_count, expression: shop_id, window: 30000d, step: 100d}
+      - {name: largest, type: float64, function: max, expression: amount, window: 30000d, step: 100d}
+request_views:
+  - name: quote
+    request: [{name: item_count, type: int64}]
+    inputs: {price: price@1}
+    features: [{name: total, type: int64, expression: "price.amount * request.item_count"}]
+END
+generate_orders 1 400 >orders.jsonl
+"$genlock" load orders@1 orders.jsonl --complete-since beginning
+generate_orders 3 4 | jq -c 'del(.amount) | ._delete = true' | "$genlock" push orders@1 -
+
 # 360 MB of writes truncate the logs, so a node with a new disk receives checkpoints instead.
 "$genlock" apply - <<'END'
 sources:
@@ -234,7 +277,29 @@ until (($(find cluster/registry-* -name 'snapshot.*.md5' | wc -l) >= 3)); do
     curl -fsS --parallel --config - -d "{\"token\": $token, \"positions\": {\"p0\": 9}}" >/dev/null
 done
 
+# Waits until the history covers the present, and appends a label of this time for each of 82 keys.
+append_labels() {
+  local time
+  time=$(date -u +%FT%T.%6NZ)
+  printf 'shop_id,city_name,event_time\n1,Zürich,%s\n' "$time" >probe.csv
+  until "$genlock" training-set --manifest manifest-2.json --history history --entities probe.csv -o probe-result.csv &&
+    ! grep -q INCOMPLETE probe-result.csv; do
+    sleep 1
+    [[ -s labels.csv ]] || { time=$(date -u +%FT%T.%6NZ) && sed -i "2s/[^,]*$/$time/" probe.csv; }
+  done
+  [[ -s labels.csv ]] || echo shop_id,city_name,event_time >labels.csv
+  seq 0 81 | sed "s/$/,city 1,$time/" >>labels.csv
+}
+
+"$genlock" server --role history --stores "127.0.0.1:$((base_port + 50))" --output history \
+  --port $((base_port + 40)) --memory 1g &
+history_pid=$!
+append_labels
+
 # These changes follow the checkpoints and the snapshot.
+generate_orders 401 420 | "$genlock" push orders@1 -
+generate_orders 5 6 | jq -c 'del(.amount) | ._delete = true' | "$genlock" push orders@1 -
+generate_orders 7 8 | jq -c '.amount = 1000' | "$genlock" push orders@1 -
 generate_rows 41 80 1 | "$genlock" push shop_stats@1 -
 "$genlock" push shop_stats@1 '{"shop_id": 3, "event_time": "2024-01-01T00:00:00Z", "_delete": true}'
 "$genlock" promote canary=manifest-2.json
@@ -282,6 +347,24 @@ post_json sources/draft_stats/generations/1/load/rows "$rows"
 post_json sources/stock_stats/generations/1/replace '{"as_of": "2023-02-02T00:00:00Z", "row_count": 15}' >open-load.json
 post_json "sources/stock_stats/generations/1/data-changes/$(jq .change_id open-load.json)/rows" "$rows"
 
+# The deployment "checkout" logs its reads, and the watch of its second model is still running.
+"$genlock" manifest create 'shop_orders@1:*' 'city_orders@1:*' 'quote@1:*' 'profile@1:*' -o manifest-checkout.json
+"$genlock" promote checkout=manifest-checkout.json --model v1
+"$genlock" deployment log checkout --sample 1
+jq '{deployment: "checkout", manifest: .id, request_id: "order-1", requests: [{item_count: 3}],
+     entities: [range(0; 82) | {shop_id: ., city_name: "city \(. % 4)"}]}' manifest-checkout.json >request-checkout.json
+until "$genlock" log get checkout --request-id order-1 --json >/dev/null; do
+  post_json vectors @request-checkout.json >reply-checkout.json
+  sleep 5
+done
+"$genlock" promote checkout=manifest-checkout.json --model v2 --watch 7d --max-missing-fraction 0.5
+append_labels
+"$genlock" manifest create 'shop_orders@1:*' 'city_orders@1:*' 'price@1:*' 'profile@1:*' -o manifest-training.json
+"$genlock" training-set --manifest manifest-training.json --history history --entities labels.csv -o trained.csv
+jq -r '"request_id,shop_id,city_name", (.request_id as $id | .entities[] | "\($id),\(.shop_id),\(.city_name)")' \
+  request-checkout.json >requests.csv
+"$genlock" training-set --from-log checkout --entities requests.csv -o logged.csv
+
 for view in price@1 score@1 score@2 click@1 delete@1 compact@1 stock@1; do
   post_json "views/${view/@//generations/}/vectors" "$(jq -n '{entities: [range(0; 82) | {shop_id: .}]}')" >"reply-$view.json"
 done
@@ -295,6 +378,8 @@ done
 "$genlock" status --json >status.json
 "$genlock" history --limit 1000 --json >history.json
 "$genlock" backup --output backup
+kill -9 "$history_pid"
 kill_nodes ""
-tar -czf "$archive" --owner=0 --group=0 backup kafka ./*.json replaced-*.jsonl features.yaml \
+tar -czf "$archive" --owner=0 --group=0 backup history kafka ./*.json replaced-*.jsonl features.yaml \
+  {labels,trained,requests,logged}.csv \
   cluster/cluster.json cluster/registry-[123] cluster/store-[123]

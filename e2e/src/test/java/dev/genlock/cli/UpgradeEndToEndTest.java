@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
  * the ones that the release gave. See {@code src/test/releases/README.md}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
 class UpgradeEndToEndTest {
 
   /** The fields of a status that do not depend on the time or on the memory layout. */
@@ -71,11 +71,17 @@ class UpgradeEndToEndTest {
       }
       cluster.waitUntilReplicated();
       assertRecordedState(cluster);
+      if (hasRecordedHistory()) {
+        new UpgradedHistoryCheck(release, cluster).assertHistoryContinues();
+      }
       assertChangesApply(cluster);
       if (hasRecordedWrites()) {
         UpgradedWritesCheck check = new UpgradedWritesCheck(release, cluster);
         assertWritesContinue(check);
         check.assertArchiveIsRestored();
+      }
+      if (hasRecordedHistory()) {
+        new UpgradedHistoryCheck(release, cluster).assertEventsKeepTheirIdentity();
       }
 
       // The directories now hold files of both versions.
@@ -103,11 +109,18 @@ class UpgradeEndToEndTest {
       if (hasRecordedWrites()) {
         assertWritesContinue(new UpgradedWritesCheck(release, cluster));
       }
+      if (hasRecordedHistory()) {
+        new UpgradedHistoryCheck(release, cluster).assertEventsKeepTheirIdentity();
+      }
     }
   }
 
   private boolean hasRecordedWrites() {
     return !version.equals("0.1.0");
+  }
+
+  private boolean hasRecordedHistory() {
+    return version.compareTo("0.4.0") >= 0;
   }
 
   private static void assertWritesContinue(UpgradedWritesCheck check) throws IOException {
@@ -157,6 +170,9 @@ class UpgradeEndToEndTest {
     }
     if (hasRecordedWrites()) {
       new UpgradedWritesCheck(release, cluster).assertRecordedAnswers();
+    }
+    if (hasRecordedHistory()) {
+      new UpgradedHistoryCheck(release, cluster).assertRecordedAnswers();
     }
   }
 

@@ -103,14 +103,16 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
           nodes.add(startIngestNode(topic, broker));
         }
         for (String topic : TOPICS) {
-          // Keys 1, 2 and 21 follow the checkpoint. A replay would undo the push of key 11.
+          // Keys 1, 2 and 21 follow the checkpoint. A replay would undo the push of key 11,
+          // except from release 0.4.0 on, where that push has lost its tie with the record.
+          String tieWinner = release.version().compareTo("0.4.0") < 0 ? "5" : "1";
           await()
               .atMost(Duration.ofMinutes(1))
               .untilAsserted(
                   () ->
                       assertThat(readAmounts(topic + "@1", 1, 2, 21, 3, 11, 20))
                           .as(() -> readIngestLog(topic))
-                          .containsExactly("3", "3", "3", "2", "5", NOT_FOUND));
+                          .containsExactly("3", "3", "3", "2", tieWinner, NOT_FOUND));
           String manifest =
               cluster.runForJson("manifest", "create", topic + "@1:*").required("id").asString();
           cluster.runForJson("promote", topic, manifest);
