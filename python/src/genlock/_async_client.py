@@ -40,6 +40,14 @@ from genlock._writes import WriteResult, write_rows
 DEFAULT_READ_TIMEOUT = 5.0
 DEFAULT_TIMEOUT = 60.0
 
+# A slower response may name the model of an epoch that was replaced over 5 s ago.
+_ANSWER_VALIDITY_SECONDS = 1.8
+
+
+def _measure_elapsed_seconds(send_time: float, send_wall_time: float) -> float:
+    """Uses both clocks, because only the wall clock advances while the machine is suspended."""
+    return max(time.monotonic() - send_time, time.time() - send_wall_time)
+
 
 class AsyncFeatureReader:
     """The asyncio form of ``FeatureReader``."""
@@ -89,9 +97,7 @@ class AsyncFeatureReader:
                 response = await self._connection.call("GetVectors", message, deadline - send_time)
             batch = FeatureBatch(self._layout, response, message.vector_count, index)
             # After its lease, a response may be from a route that has been revoked.
-            # Only the wall clock advances while the machine is suspended.
-            elapsed_seconds = max(time.monotonic() - send_time, time.time() - send_wall_time)
-            if elapsed_seconds < response.lease_micros / 1e6:
+            if _measure_elapsed_seconds(send_time, send_wall_time) < response.lease_micros / 1e6:
                 return batch
         raise GenlockError("TIMEOUT", f"no response arrived within its lease in {timeout} s")
 
@@ -100,8 +106,13 @@ class AsyncFeatureReader:
 
     async def get_active_model(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> ActiveModel:
         request = messages.DescribeReaderRequest(reader=self._reader_id, active_manifest_only=True)
-        description = await self._connection.call("DescribeReader", request, timeout)
-        return ActiveModel(description.active_manifest_id or None, description.active_model or None)
+        deadline = time.monotonic() + timeout
+        while (send_time := time.monotonic()) < deadline:
+            send_wall_time = time.time()
+            reply = await self._connection.call("DescribeReader", request, deadline - send_time)
+            if _measure_elapsed_seconds(send_time, send_wall_time) < _ANSWER_VALIDITY_SECONDS:
+                return ActiveModel(reply.active_manifest_id or None, reply.active_model or None)
+        raise GenlockError("TIMEOUT", f"no current response arrived in {timeout} s")
 
 
 class AsyncClient:

@@ -115,12 +115,19 @@ final class ClientEngine
         });
   }
 
-  void resolveRoute(RouteKey key, CompletableFuture<RouteState> future) {
-    RouteEntry entry = routes.acquire(key);
-    failAtTimeout(future, "cannot resolve the route of deployment " + key.deployment());
-    CompletableFuture<RouteState> unused =
-        future.whenComplete((state, error) -> context.loop.execute(() -> routes.release(entry)));
-    routes.resolve(entry, () -> future.complete(entry.state));
+  /** Asks the metadata node for the active model of the deployment of {@code key}. Thread-safe. */
+  CompletableFuture<ActiveModel> lookUpActiveModel(RouteKey key, Duration timeout) {
+    return ClientContext.convertResult(
+        context.<RouteState>submit(
+            ErrorCode.UNAVAILABLE,
+            future -> {
+              failAtTimeout(
+                  future,
+                  timeout,
+                  "cannot confirm the active model of deployment " + key.deployment());
+              routes.lookUpState(key, future);
+            }),
+        ActiveModel::fromRoute);
   }
 
   /** Returns a reader of every feature of one generation. Thread-safe. */
@@ -148,11 +155,14 @@ final class ClientEngine
   }
 
   private FeatureReader createReader(RouteBinding binding) {
-    return new FeatureReader(context, reads, routes, binding, null);
+    return new FeatureReader(this, binding, null);
   }
 
   private void failAtTimeout(CompletableFuture<?> future, String summary) {
-    Duration timeout = context.options.requestTimeout();
+    failAtTimeout(future, context.options.requestTimeout(), summary);
+  }
+
+  private void failAtTimeout(CompletableFuture<?> future, Duration timeout, String summary) {
     Runnable fail =
         () ->
             future.completeExceptionally(
@@ -200,6 +210,11 @@ final class ClientEngine
     routes.applyUpdate(update);
     writes.handleTopologyChange();
     reads.handleTopologyChange();
+  }
+
+  @Override
+  public void onUpdatesConfirmed(long epoch, long sentLeaseNanos) {
+    routes.confirmRoutes(epoch, sentLeaseNanos);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * be reached is such a failure, never a missing value.
  */
 public final class FeatureReader implements AutoCloseable {
+  private final ClientEngine engine;
   private final ClientContext context;
   private final ReadDispatcher dispatcher;
   private final RouteTable routes;
@@ -42,15 +44,11 @@ public final class FeatureReader implements AutoCloseable {
   // Loop only.
   private final List<Consumer<String>> listeners = new ArrayList<>();
 
-  FeatureReader(
-      ClientContext context,
-      ReadDispatcher dispatcher,
-      RouteTable routes,
-      RouteBinding binding,
-      @Nullable FeatureReader owner) {
-    this.context = context;
-    this.dispatcher = dispatcher;
-    this.routes = routes;
+  FeatureReader(ClientEngine engine, RouteBinding binding, @Nullable FeatureReader owner) {
+    this.engine = engine;
+    context = engine.context;
+    dispatcher = engine.reads;
+    routes = engine.routes;
     this.binding = binding;
     this.plan = binding.plan;
     this.owner = owner == null ? this : owner;
@@ -104,13 +102,12 @@ public final class FeatureReader implements AutoCloseable {
   /** Like {@link #select(List)}, for the numbers of another copy of the manifest. */
   public FeatureReader select(
       List<String> features, Function<GenerationName, @Nullable String> findFingerprint) {
-    return new FeatureReader(
-        context, dispatcher, routes, binding.select(features, findFingerprint), owner);
+    return new FeatureReader(engine, binding.select(features, findFingerprint), owner);
   }
 
   /** Like {@link #select(List)}, for the cluster's present numbers, which each read checks. */
   public FeatureReader selectByClusterNumbers(List<String> features) {
-    return new FeatureReader(context, dispatcher, routes, binding.select(features, null), owner);
+    return new FeatureReader(engine, binding.select(features, null), owner);
   }
 
   /** Reads one vector. {@code keys} has the key columns and request fields; others are ignored. */
@@ -265,22 +262,49 @@ public final class FeatureReader implements AutoCloseable {
     return batch;
   }
 
-  /** Returns the deployment's active manifest as last heard, or null if it has none. */
+  /** Like {@link #getActiveModel}, for the manifest id, which is null if none is active. */
   public @Nullable String getActiveManifestId() {
-    return binding.route.state.activeManifestId();
+    return getActiveModel().manifestId();
   }
 
   /**
-   * Returns the deployment's active manifest and model version as last heard. A server that loads
-   * models by version polls this, which costs no request.
+   * Returns the deployment's active manifest and model version. A server that loads models by
+   * version polls this, which costs no request while the client's store node answers its pings.
+   *
+   * <p>Otherwise it waits for a store node, and throws UNAVAILABLE after the read timeout. On the
+   * client's loop it cannot wait, so use {@link #getActiveModelAsync} there.
    */
   public ActiveModel getActiveModel() {
-    return ActiveModel.fromRoute(binding.route.state);
+    boolean mayBlock = !context.loop.isCurrentThread();
+    while (true) {
+      RouteState state =
+          binding.route.findCurrentState(context.loop, mayBlock ? context.getRequiredEpoch() : 0);
+      if (state != null) {
+        return ActiveModel.fromRoute(state);
+      } else if (!mayBlock) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            "no store node has recently confirmed the active model; use getActiveModelAsync to wait for one");
+      }
+      // The result is checked again on this thread, unless the route is no longer followed.
+      ActiveModel model = context.await(this::getActiveModelAsync);
+      if (binding.isClosed()) {
+        return model;
+      }
+    }
+  }
+
+  public CompletableFuture<ActiveModel> getActiveModelAsync() {
+    RouteState state = binding.route.findCurrentState(context.loop, context.getRequiredEpoch());
+    return state != null
+        ? CompletableFuture.completedFuture(ActiveModel.fromRoute(state))
+        : engine.lookUpActiveModel(binding.route.state.key(), context.options.readTimeout());
   }
 
   /**
    * Calls {@code listener} on the client's loop with the id of the deployment's active manifest,
-   * once now and again whenever it changes, until the reader is closed.
+   * once now and again whenever it changes, until the reader is closed. While the client reaches no
+   * store node, the call waits.
    */
   public void addActiveManifestListener(Consumer<String> listener) {
     context.loop.execute(
@@ -288,12 +312,10 @@ public final class FeatureReader implements AutoCloseable {
           if (binding.isClosed()) {
             return;
           }
-          owner.listeners.add(listener);
-          binding.route.activeManifestListeners.add(listener);
-          String activeId = getActiveManifestId();
-          if (activeId != null) {
-            RouteTable.notifyListener(listener, activeId);
-          }
+          // Readers of one route may add the same listener, and each removes only its own.
+          Consumer<String> registration = listener.andThen(id -> {});
+          owner.listeners.add(registration);
+          routes.addListener(binding.route, registration);
         });
   }
 
@@ -304,7 +326,7 @@ public final class FeatureReader implements AutoCloseable {
       binding.markClosed();
       context.loop.execute(
           () -> {
-            listeners.forEach(binding.route.activeManifestListeners::remove);
+            listeners.forEach(listener -> routes.removeListener(binding.route, listener));
             routes.release(binding.route);
           });
     }

@@ -23,7 +23,6 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
-import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.Arrays;
@@ -223,15 +222,11 @@ public final class GenlockClient implements AutoCloseable {
     return getActiveModel(deployment, manifestId).manifestId();
   }
 
-  /** Like {@link #findActiveManifestId}, with the model version. */
+  /** Like {@link #findActiveManifestId}, with the model version. Each call asks a store node. */
   public ActiveModel getActiveModel(String deployment, String manifestId) {
     Names.checkName("deployment", deployment);
     RouteKey key = new RouteKey(deployment, manifestId);
-    RouteState state =
-        context.await(
-            () ->
-                context.submit(ErrorCode.UNAVAILABLE, future -> engine.resolveRoute(key, future)));
-    return ActiveModel.fromRoute(state);
+    return context.await(() -> engine.lookUpActiveModel(key, context.options.requestTimeout()));
   }
 
   /** Opens a reader of all features of one generation. It is for debugging: nothing pins them. */

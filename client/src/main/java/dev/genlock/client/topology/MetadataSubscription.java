@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * updates and cluster time, and relays administrative calls. Loop only, except where noted.
  *
  * <p>The metadata node is replaced by a random node when it fails a ping, and during a stall of
- * writes by a node that has a newer image. No promise depends on it: a client with outdated routes
- * is refused by the nodes that it reads from.
+ * writes by a node that has a newer image. No read depends on it: a client with outdated routes is
+ * refused by the nodes that it reads from. The active model is known only while it answers pings.
  */
 public final class MetadataSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataSubscription.class);
@@ -53,6 +53,9 @@ public final class MetadataSubscription {
 
     /** Called when a new metadata node is ready, or updates from the current one were missed. */
     void onSubscribed();
+
+    /** A node with a lease on {@code epoch} had no unsent update after {@code sentLeaseNanos}. */
+    void onUpdatesConfirmed(long epoch, long sentLeaseNanos);
 
     /** Returns whether the replies of most nodes are slow. */
     boolean isCongested();
@@ -190,6 +193,7 @@ public final class MetadataSubscription {
 
   private void sendPing(NodeLink target, boolean first) {
     ClientClock.Reading sent = context.clock.readLocalClocks();
+    long sentLeaseNanos = context.loop.getLeaseNanoTime();
     send(
         new ClientRequest.Ping(),
         PING_TIMEOUT_NANOS,
@@ -208,6 +212,7 @@ public final class MetadataSubscription {
             connected = true;
             listener.onSubscribed();
           }
+          listener.onUpdatesConfirmed(pong.epoch(), sentLeaseNanos);
         });
   }
 

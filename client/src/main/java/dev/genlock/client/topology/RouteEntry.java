@@ -1,10 +1,12 @@
 package dev.genlock.client.topology;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
-import java.util.ArrayList;
-import java.util.List;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,8 @@ public final class RouteEntry {
   /** True for a single view generation, whose route never changes. */
   public final boolean fixed;
 
-  public final List<Consumer<String>> activeManifestListeners = new ArrayList<>();
+  /** Each listener, with the active manifest id that it has last received, or "". */
+  final Map<Consumer<String>, String> notifiedIdsByListener = new LinkedHashMap<>();
 
   /** The newest known state. Readable from any thread. */
   public volatile RouteState state;
@@ -25,6 +28,12 @@ public final class RouteEntry {
   int referenceCount;
   long resolvedRequestId;
   long minimumEpoch;
+
+  /** The last proof that {@link #state} is current, or null. Readable from any thread. */
+  private volatile @Nullable Confirmation confirmation;
+
+  /** The state has every change up to {@code epoch}, and may be used until {@code endNanos}. */
+  private record Confirmation(long epoch, long endNanos) {}
 
   // The last successful read.
   private long readEpoch = Long.MAX_VALUE;
@@ -39,6 +48,27 @@ public final class RouteEntry {
   /** Returns whether a request with {@code requestId} or a later one has been answered. */
   public boolean isResolved(long requestId) {
     return resolvedRequestId >= requestId;
+  }
+
+  /** Records that a node with a lease on {@code epoch} knew of no newer state. */
+  void confirmState(long epoch, long sentLeaseNanos) {
+    confirmation = new Confirmation(epoch, sentLeaseNanos + LeaseTimes.ANSWER_VALIDITY_NANOS);
+  }
+
+  /**
+   * Returns the state if it is recent enough for the fence and has every change up to {@code
+   * minEpoch}, or else null. Thread-safe.
+   */
+  public @Nullable RouteState findCurrentState(EventLoop loop, long minEpoch) {
+    // The state is written before its confirmation.
+    Confirmation last = confirmation;
+    RouteState current = state;
+    return fixed
+            || (last != null
+                && Math.max(last.epoch, current.epoch()) >= minEpoch
+                && loop.getLeaseNanoTime() - last.endNanos < 0)
+        ? current
+        : null;
   }
 
   /** Records that nodes answered a read of the route under a lease on {@code epoch}. */

@@ -96,15 +96,20 @@ final class RouteResolver {
     }
     List<RouteKey> keys = batch.stream().map(entry -> entry.key).toList();
     long requestId = table.allocateRequestId();
+    long sentLeaseNanos = context.loop.getLeaseNanoTime();
     subscription.sendWatchedRequest(
         link,
         new ClientRequest.ResolveRoutes(keys, minimumEpoch),
         REQUEST_TIMEOUT_NANOS,
-        reply -> handleReply(requestId, batch, paced, reply));
+        reply -> handleReply(requestId, sentLeaseNanos, batch, paced, reply));
   }
 
   private void handleReply(
-      long requestId, List<RouteEntry> batch, boolean paced, ClientReply.Body reply) {
+      long requestId,
+      long sentLeaseNanos,
+      List<RouteEntry> batch,
+      boolean paced,
+      ClientReply.Body reply) {
 
     busy = false;
     if (!(reply instanceof ClientReply.Routes routes)) {
@@ -118,6 +123,6 @@ final class RouteResolver {
     long pacingNanos =
         paced && urgentEntries.isEmpty() ? batch.size() * PAUSE_PER_PACED_KEY_NANOS : 0;
     scheduleRequest(refused ? PAUSE_NANOS : pacingNanos);
-    table.applyResolution(requestId, batch, routes.routes());
+    table.applyResolution(requestId, sentLeaseNanos, batch, routes.routes());
   }
 }

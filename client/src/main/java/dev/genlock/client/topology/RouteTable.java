@@ -12,9 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +32,11 @@ public final class RouteTable {
     long getReadCount();
   }
 
-  private record Waiter(RouteEntry entry, long requestId, Runnable callback) {}
+  private record Waiter(
+      RouteEntry entry,
+      long requestId,
+      Runnable callback,
+      @Nullable CompletableFuture<RouteState> lookup) {}
 
   private final ClientContext context;
   private final MetadataSubscription subscription;
@@ -48,6 +55,9 @@ public final class RouteTable {
   private final List<Waiter> waiters = new ArrayList<>();
   private final Set<RouteKey> releasedKeys = new LinkedHashSet<>();
   private long lastRequestId;
+
+  /** The metadata node sends every change of the routes that this or a later request resolved. */
+  private long firstRegisteringRequestId;
 
   public RouteTable(ClientContext context, MetadataSubscription subscription, Listener listener) {
     this.context = context;
@@ -130,22 +140,66 @@ public final class RouteTable {
         && entry.state.epoch() >= context.getRequiredEpoch()) {
       callback.run();
     } else {
-      waiters.add(new Waiter(entry, requestId, callback));
+      waiters.add(new Waiter(entry, requestId, callback, null));
+    }
+  }
+
+  /**
+   * Completes {@code result} with a current state that the metadata node has given after this call.
+   * The caller must fail {@code result} at its deadline.
+   */
+  public void lookUpState(RouteKey key, CompletableFuture<RouteState> result) {
+    RouteEntry entry = acquire(key);
+    requestState(entry, context.getRequiredEpoch(), result);
+    CompletableFuture<RouteState> unused =
+        result.whenComplete(
+            (state, error) ->
+                context.loop.execute(
+                    () -> {
+                      waiters.removeIf(waiter -> result.equals(waiter.lookup));
+                      release(entry);
+                    }));
+  }
+
+  private void requestState(RouteEntry entry, long minEpoch, CompletableFuture<RouteState> result) {
+    Runnable complete =
+        () -> {
+          RouteState state = entry.findCurrentState(context.loop, minEpoch);
+          if (state == null) {
+            requestState(entry, minEpoch, result);
+          } else {
+            result.complete(state);
+          }
+        };
+    waiters.add(new Waiter(entry, enqueue(entry, true), complete, result));
+  }
+
+  /** Confirms the registered routes, after a ping has shown that no update is missing. */
+  public void confirmRoutes(long epoch, long sentLeaseNanos) {
+    for (RouteEntry entry : List.copyOf(entries.values())) {
+      if (entry.isResolved(firstRegisteringRequestId)) {
+        entry.confirmState(epoch, sentLeaseNanos);
+        notifyListeners(entry);
+      }
     }
   }
 
   /** Registers every route at a new metadata node. */
   public void resolveAll() {
+    firstRegisteringRequestId = lastRequestId + 1;
     entries.values().forEach(entry -> enqueue(entry, false));
     resolver.scheduleRequest(0);
     refusalResolver.scheduleRequest(0);
   }
 
-  void applyResolution(long requestId, List<RouteEntry> batch, List<RouteState> states) {
+  void applyResolution(
+      long requestId, long sentLeaseNanos, List<RouteEntry> batch, List<RouteState> states) {
     for (int i = 0; i < batch.size(); i++) {
       RouteEntry entry = batch.get(i);
       entry.resolvedRequestId = Math.max(entry.resolvedRequestId, requestId);
       applyState(entry, states.get(i));
+      entry.confirmState(states.get(i).epoch(), sentLeaseNanos);
+      notifyListeners(entry);
     }
     listener.onRoutesResolved();
     List<Waiter> ready = waiters.stream().filter(w -> w.entry.isResolved(w.requestId)).toList();
@@ -161,6 +215,7 @@ public final class RouteTable {
       RouteEntry entry = entries.get(state.key());
       if (entry != null) {
         applyState(entry, state);
+        notifyListeners(entry);
       }
     }
   }
@@ -179,10 +234,6 @@ public final class RouteTable {
     if (state.replacement() != null) {
       replacementStates.put(state.replacement().key(), state.replacement());
     }
-    String activeId = state.activeManifestId();
-    if (activeId != null && !activeId.equals(previous.activeManifestId())) {
-      List.copyOf(entry.activeManifestListeners).forEach(l -> notifyListener(l, activeId));
-    }
   }
 
   private void removeReplacement(RouteState state) {
@@ -191,7 +242,31 @@ public final class RouteTable {
     }
   }
 
-  public static void notifyListener(Consumer<String> listener, String activeManifestId) {
+  /** Calls {@code listener} with the active manifest id, and with each later one. */
+  public void addListener(RouteEntry entry, Consumer<String> listener) {
+    entry.notifiedIdsByListener.put(listener, "");
+    notifyListeners(entry);
+  }
+
+  public void removeListener(RouteEntry entry, Consumer<String> listener) {
+    entry.notifiedIdsByListener.remove(listener);
+  }
+
+  /** A state that may be outdated is announced only after its next confirmation. */
+  private void notifyListeners(RouteEntry entry) {
+    RouteState state =
+        entry.notifiedIdsByListener.isEmpty() ? null : entry.findCurrentState(context.loop, 0);
+    if (state != null) {
+      String activeId = Objects.requireNonNullElse(state.activeManifestId(), "");
+      for (Map.Entry<Consumer<String>, String> notified : entry.notifiedIdsByListener.entrySet()) {
+        if (!activeId.equals(notified.setValue(activeId)) && !activeId.isEmpty()) {
+          notifyListener(notified.getKey(), activeId);
+        }
+      }
+    }
+  }
+
+  private static void notifyListener(Consumer<String> listener, String activeManifestId) {
     try {
       listener.accept(activeManifestId);
     } catch (RuntimeException e) {

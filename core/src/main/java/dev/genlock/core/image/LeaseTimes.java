@@ -20,6 +20,12 @@ public final class LeaseTimes {
   /** No reader lease outlives its grant by more than this. */
   public static final long READER_FENCE_NANOS = 1_240_000_000L;
 
+  /**
+   * What a node says under its lease may be used until this long after the request was sent. With
+   * the fence time, that stays within the 5 s for which an older epoch may answer.
+   */
+  public static final long ANSWER_VALIDITY_NANOS = 1_800_000_000L;
+
   /** The interval between a store node's lease requests, which are also its heartbeats. */
   public static final long RENEWAL_INTERVAL_NANOS = 250_000_000L;
 

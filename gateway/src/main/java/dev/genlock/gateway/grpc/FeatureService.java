@@ -175,7 +175,9 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     return readers.findReader(id.getDeployment(), id.getManifestId(), selection, mayBlock);
   }
 
-  private static DescribeReaderResponse.Builder describeActiveModel(ActiveModel model) {
+  /** Always asks a store node, so that the call's duration bounds the age of its answer. */
+  private DescribeReaderResponse.Builder describeActiveModel(ReaderId id) {
+    ActiveModel model = client.getActiveModel(id.getDeployment(), id.getManifestId());
     return DescribeReaderResponse.newBuilder()
         .setActiveManifestId(Objects.requireNonNullElse(model.manifestId(), ""))
         .setActiveModel(Objects.requireNonNullElse(model.version(), ""));
@@ -185,12 +187,9 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       GrpcCalls.Call call, DescribeReaderRequest request) {
     ReaderId id = request.getReader();
     if (request.getActiveManifestOnly()) {
-      FeatureReader cached = findReader(call, id, false);
-      return describeActiveModel(
-              cached != null
-                  ? cached.getActiveModel()
-                  : client.getActiveModel(id.getDeployment(), id.getManifestId()))
-          .build();
+      // This checks the caller's role, and keeps a cached reader open.
+      var _ = findReader(call, id, false);
+      return describeActiveModel(id).build();
     }
     FeatureReader reader = Objects.requireNonNull(findReader(call, id, true));
     if (!request.getManifestJson().isEmpty()) {
@@ -199,7 +198,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       client.openReader(id.getDeployment(), reader.getManifest()).close();
     }
     DescribeReaderResponse.Builder response =
-        describeActiveModel(reader.getActiveModel())
+        describeActiveModel(id)
             .addAllFeatures(packers.get(reader).getDescriptions())
             .setServesHttpReads(true);
     for (KeyColumn key : reader.getKeyColumns()) {

@@ -64,6 +64,9 @@ final class ModelServer implements Target.ReadClient {
     final Runnable closeReader;
     final EventLog.ReaderTimes times;
 
+    /** The id that the reader's listener has last received. */
+    String activeManifestId;
+
     /** The swap that the first refusal has started. */
     @Nullable CompletableFuture<Void> replacement;
 
@@ -71,6 +74,7 @@ final class ModelServer implements Target.ReadClient {
       this.times = times;
       this.reader = reader;
       closeReader = reader::close;
+      activeManifestId = reader.getManifest().id();
       this.keys = keys;
       this.generations = generations;
     }
@@ -99,10 +103,8 @@ final class ModelServer implements Target.ReadClient {
 
     @Override
     public void onFailure(GenlockException error) {
-      String activeId = model.reader.getActiveManifestId();
       if (error.getCode() == ErrorCode.MANIFEST_NOT_ADMITTED
-          && activeId != null
-          && !activeId.equals(model.reader.getManifest().id())) {
+          && !model.activeManifestId.equals(model.reader.getManifest().id())) {
         var _ = replaceModel(call.getDeployment(), model).whenComplete(this);
       } else {
         call.onFailure(error);
@@ -167,7 +169,7 @@ final class ModelServer implements Target.ReadClient {
       return CompletableFuture.completedFuture(null);
     }
     if (refused.replacement == null || refused.replacement.isCompletedExceptionally()) {
-      String activeId = Objects.requireNonNull(refused.reader.getActiveManifestId());
+      String activeId = refused.activeManifestId;
       activeManifestIds.put(deployment.index(), activeId);
       refused.replacement = loadModel(deployment, activeId, loopExecutor);
     }
@@ -199,21 +201,21 @@ final class ModelServer implements Target.ReadClient {
       previous.times.replacedNanos = model.times.openedNanos;
       loop.schedule(spec.reads().toTimeout().toNanos(), previous.closeReader);
     }
-    Runnable follow = () -> followActive(deployment, reader);
+    Runnable follow = () -> followActive(deployment, model);
     reader.addActiveManifestListener(
         id -> {
+          model.activeManifestId = id;
           if (!id.equals(manifest.id())) {
             events.recordNotice(clientIndex);
           }
           loop.execute(follow);
         });
-    followActive(deployment, reader);
+    followActive(deployment, model);
   }
 
-  private void followActive(WorkloadDeployment deployment, FeatureReader reader) {
-    String activeId = reader.getActiveManifestId();
-    if (activeId == null
-        || Objects.requireNonNull(modelsByDeployment.get(deployment.index())).reader != reader) {
+  private void followActive(WorkloadDeployment deployment, Model model) {
+    String activeId = model.activeManifestId;
+    if (modelsByDeployment.get(deployment.index()) != model) {
       return;
     }
     var _ =
@@ -221,7 +223,7 @@ final class ModelServer implements Target.ReadClient {
             .whenComplete(
                 (result, error) -> {
                   // A rollback can revoke a manifest that is still being opened.
-                  if (error != null && activeId.equals(reader.getActiveManifestId())) {
+                  if (error != null && activeId.equals(model.activeManifestId)) {
                     events.recordFailure("swapping the model of " + deployment.name(), error);
                   }
                 });

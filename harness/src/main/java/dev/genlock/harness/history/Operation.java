@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Comparator;
@@ -22,6 +23,8 @@ public record Operation(
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Call
       permits Read,
+          ModelPoll,
+          WatchPoll,
           Write,
           Admin,
           SessionCall,
@@ -37,6 +40,14 @@ public record Operation(
    * @param rows for each vector, one row for each view binding, in the manifest's order
    */
   public record Read(String deployment, String manifestId, long epoch, List<RowRead> rows)
+      implements Call {}
+
+  /** A query of a deployment's active manifest and model version. Each may be null. */
+  public record ModelPoll(String deployment, @Nullable String manifestId, @Nullable String version)
+      implements Call {}
+
+  /** A query of the state of a deployment's watch, which began at {@code watchEpoch}. */
+  public record WatchPoll(String deployment, long watchEpoch, PromotionWatch.State state)
       implements Call {}
 
   /**

@@ -9,6 +9,7 @@ import dev.genlock.harness.history.Violation.Promise;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ final class RouteChecker {
 
   void check() {
     for (Operation operation : history.operations()) {
+      if (operation.call() instanceof Operation.ModelPoll poll && operation.succeeded()) {
+        checkModel(operation, poll);
+      }
       if (!(operation.call() instanceof Read read)) {
         continue;
       }
@@ -76,6 +80,29 @@ final class RouteChecker {
             "epoch " + read.epoch() + " answered more than 5 s after " + change.operation();
         report.accept(new Violation(Promise.P5, message, operation));
       }
+    }
+  }
+
+  /** The answer must be that of the newest fenced change, or of a later one that had begun. */
+  private void checkModel(Operation operation, Operation.ModelPoll poll) {
+    long index = fenced.getMaximumBefore(operation.completeNanos() - FENCE_NANOS);
+    if (index == RunningMaximum.NONE
+        || !history.isBefore(operation.completeNanos(), timeline.getUnknownSinceNanos())) {
+      return;
+    }
+    List<Change> changes = timeline.getChanges();
+    if (changes.subList((int) index, changes.size()).stream()
+        .filter(
+            change ->
+                !history.isBefore(operation.completeNanos(), change.operation().invokeNanos()))
+        .map(change -> change.after().getDeployment(poll.deployment()))
+        .noneMatch(
+            state ->
+                Objects.equals(state.activeManifestId(), poll.manifestId())
+                    && Objects.equals(state.model(), poll.version()))) {
+      String message =
+          "an outdated model was named more than 5 s after " + changes.get((int) index).operation();
+      report.accept(new Violation(Promise.P5, message, operation));
     }
   }
 

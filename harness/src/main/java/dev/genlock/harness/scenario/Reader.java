@@ -41,6 +41,7 @@ final class Reader implements Actor {
   private static final int MAX_MODEL_COUNT = 8;
   private static final int MAX_IN_FLIGHT_COUNT = 256;
   private static final int FINAL_BATCH_SIZE = 100;
+  private static final int CALLS_PER_MODEL_POLL = 8;
 
   private final Caller caller;
   private final ScenarioSchema schema;
@@ -48,6 +49,7 @@ final class Reader implements Actor {
   private final List<Model> models = new ArrayList<>();
   private final ArrayDeque<RouteKey> unopenedRoutes = new ArrayDeque<>();
   private final Set<String> watchedDeployments = new HashSet<>();
+  private int callCount;
 
   private record Model(RouteKey key, Manifest manifest, FeatureReader reader) {}
 
@@ -125,6 +127,14 @@ final class Reader implements Actor {
           .callAdmin(new AdminRequest.GetManifest(key.manifestId()))
           .thenCompose(manifest -> openModel(key.deployment(), manifest.orElseThrow()));
     }
+    if (++callCount % CALLS_PER_MODEL_POLL == 0) {
+      Model polled = models.get(callCount / CALLS_PER_MODEL_POLL % models.size());
+      return CompletableFuture.allOf(pollModel(polled), readRandomKeys());
+    }
+    return readRandomKeys();
+  }
+
+  private CompletableFuture<Void> readRandomKeys() {
     List<Long> firstKeys = new ArrayList<>();
     List<Long> otherKeys = new ArrayList<>();
     do {
@@ -132,6 +142,24 @@ final class Reader implements Actor {
       otherKeys.add(caller.pickKey(settings.keyCount()));
     } while (caller.getRandom().nextInt(3) == 0);
     return readVectors(caller.pickElement(models), firstKeys, otherKeys);
+  }
+
+  private CompletableFuture<Void> pollModel(Model model) {
+    long invokeNanos = caller.clock().getAsLong();
+    return model
+        .reader
+        .getActiveModelAsync()
+        .handle(
+            (active, failure) -> {
+              caller.recordCall(
+                  invokeNanos,
+                  new Operation.ModelPoll(
+                      model.key.deployment(),
+                      active == null ? null : active.manifestId(),
+                      active == null ? null : active.version()),
+                  failure);
+              return null;
+            });
   }
 
   private CompletableFuture<Void> openModel(String deployment, Manifest manifest) {

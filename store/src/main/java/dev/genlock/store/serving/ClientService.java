@@ -131,8 +131,9 @@ public final class ClientService {
     List<ImageDelta> changes = hasWholeImage ? List.of(image.computeDeltaFrom(previous)) : deltas;
     Set<String> deploymentNames =
         routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getLeaseNanoTime());
+    subscriptions.markOutdatedRoutes(deploymentNames);
     rebuildView(shardsByLoop);
-    subscriptions.publish(previous, changes, deploymentNames);
+    subscriptions.publish(previous, changes);
     if (!deploymentNames.isEmpty()) {
       watchReports.removeEndedWatches(image);
     }

@@ -20,7 +20,9 @@ final class Subscription {
    */
   volatile long updateEpoch;
 
-  /** Whether a change of topology awaits the client's next request. Read loops read it. */
+  /**
+   * Whether a change of topology or routes awaits the client's next request. Read loops read it.
+   */
   volatile boolean hasOutdatedTopology;
 
   /** The topology of {@link #updateEpoch}. */

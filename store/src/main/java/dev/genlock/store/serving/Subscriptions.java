@@ -211,22 +211,33 @@ final class Subscriptions {
   }
 
   /**
-   * Follows a new image. Changes of the routes of {@code deploymentNames} are sent in short tasks,
-   * so that a mass rollout does not delay commits.
+   * Makes the next request of each client with a route of {@code deploymentNames} wait for its
+   * update. This must precede the new lease, because a pong confirms the client's routes.
    */
-  void publish(ClusterImage previous, List<ImageDelta> deltas, Set<String> deploymentNames) {
-    stateCache.clear();
-    updatesByFromEpoch.clear();
-    framesByFromEpoch.clear();
+  void markOutdatedRoutes(Set<String> deploymentNames) {
     boolean hasScheduledTask = !outdatedClients.isEmpty();
     for (String name : deploymentNames) {
       for (var route : subscribers.getOrDefault(name, Map.of()).entrySet()) {
         for (ClientConnection client : route.getValue()) {
           client.subscription.outdatedKeys.add(route.getKey());
+          client.subscription.hasOutdatedTopology = true;
           outdatedClients.add(client);
         }
       }
     }
+    if (!hasScheduledTask && !outdatedClients.isEmpty()) {
+      loop.schedule(0, this::updateOutdatedClients);
+    }
+  }
+
+  /**
+   * Follows a new image. Changes of routes are sent in short tasks, so that a mass rollout does not
+   * delay commits.
+   */
+  void publish(ClusterImage previous, List<ImageDelta> deltas) {
+    stateCache.clear();
+    updatesByFromEpoch.clear();
+    framesByFromEpoch.clear();
     Urgency urgency = TopologyUpdates.classifyChange(previous, deltas, session.getImage());
     if (urgency != Urgency.NONE) {
       clients.forEach(client -> client.subscription.hasOutdatedTopology = true);
@@ -234,9 +245,6 @@ final class Subscriptions {
     if (urgency == Urgency.URGENT) {
       hasUrgentChange = true;
       pushUrgentChange();
-    }
-    if (!hasScheduledTask && !outdatedClients.isEmpty()) {
-      loop.schedule(0, this::updateOutdatedClients);
     }
   }
 
@@ -268,8 +276,13 @@ final class Subscriptions {
 
   /** Sends everything that has changed since the client's last update, if anything has. */
   private void sendUpdate(ClientConnection client) {
+    sendChanges(client);
+    // A read loop may answer pings from here on, after the queued update.
+    client.subscription.hasOutdatedTopology = false;
+  }
+
+  private void sendChanges(ClientConnection client) {
     Subscription subscription = client.subscription;
-    subscription.hasOutdatedTopology = false;
     List<RouteState> routes = refreshRoutes(client);
     if (subscription.updateEpoch == 0) {
       return;
