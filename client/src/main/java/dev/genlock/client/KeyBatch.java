@@ -65,7 +65,7 @@ public final class KeyBatch {
     return table.getRequestField(vectorIndex, name);
   }
 
-  /** Keeps the reads of this batch from counting as the last read of their deployment. */
+  /** Keeps the reads of this batch out of the deployment's last read, statistics, watch and log. */
   public KeyBatch markDiagnostic() {
     table.isDiagnostic = true;
     return this;

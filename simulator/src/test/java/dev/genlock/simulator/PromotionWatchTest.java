@@ -122,6 +122,17 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   @Test
+  void diagnosticReadsCountNowhere() {
+    promoteWithWatch(bad, 5, 0);
+    FeatureReader reader = awaitResult(client.openReaderAsync("eta", bad));
+    awaitResult(reader.getVectorsAsync(reader.convertKeys(createKeys(100)).markDiagnostic()));
+    runForMillis(10_000);
+
+    assertThat(getState()).isEqualTo(PromotionWatch.State.UNREAD);
+    assertThat(getStatus().readsByManifest()).isEmpty();
+  }
+
+  @Test
   void openReaderCountsForANewModelWithTheSameManifest() {
     FeatureReader reader = readKeys(good, 1);
     promoteWithWatch(good, 60, 0.5);

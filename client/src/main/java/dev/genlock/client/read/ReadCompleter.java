@@ -68,10 +68,12 @@ public final class ReadCompleter {
     RoutePlan plan = call.getPlan();
     finish(call);
     readCount++;
-    reporter
-        .getRecorder(call.binding)
-        .recordSuccess(call, plan, rowStatuses, nowNanos - call.startNanos);
-    reporter.watches.recordSuccess(call, plan, rowStatuses, nowNanos);
+    if (!call.isDiagnostic) {
+      reporter
+          .getRecorder(call.binding)
+          .recordSuccess(call, plan, rowStatuses, nowNanos - call.startNanos);
+      reporter.watches.recordSuccess(call, plan, rowStatuses, nowNanos);
+    }
     vectorCount += call.vectorCount;
     rowCount += rowStatuses.length;
     for (byte status : rowStatuses) {
@@ -106,7 +108,9 @@ public final class ReadCompleter {
     if (call.phase != ReadCall.Phase.FINISHED) {
       finish(call);
       failureCount.increment();
-      reporter.getRecorder(call.binding).recordFailure();
+      if (!call.isDiagnostic) {
+        reporter.getRecorder(call.binding).recordFailure();
+      }
       // Not inline: a callback that starts another read could recurse without bound.
       loop.execute(() -> call.reportFailure(error));
     }

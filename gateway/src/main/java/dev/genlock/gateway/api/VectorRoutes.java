@@ -57,12 +57,15 @@ public final class VectorRoutes {
     List<Map<String, Object>> entities = requireField("entities", body.entities());
     request.getPrincipal().checkRead(deployment, manifestId);
     ApiRequest.checkElements("features", body.features());
-    if (body.explain() && !mayBlock) {
+    if ((body.explain() || body.diagnostic()) && !mayBlock) {
       return null;
     }
     FeatureSelection selection =
         body.features() == null ? null : new FeatureSelection(body.features(), Map.of());
-    FeatureReader reader = readers.findReader(deployment, manifestId, selection, mayBlock);
+    FeatureReader reader =
+        body.diagnostic()
+            ? readers.getDiagnosticReader(deployment, manifestId, selection)
+            : readers.findReader(deployment, manifestId, selection, mayBlock);
     return reader == null
         ? null
         : prepareRead(

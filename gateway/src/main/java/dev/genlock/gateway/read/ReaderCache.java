@@ -14,6 +14,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -102,7 +103,7 @@ public final class ReaderCache {
     Key key = new Key(deployment, manifestId);
     Entry entry = entries.getIfPresent(key);
     FeatureReader cached = entry == null ? null : entry.readers.get(loops.getClientIndex());
-    return cached != null || !mayBlock ? cached : openReader(key, entry);
+    return cached != null || !mayBlock ? cached : openCountedReader(key, entry);
   }
 
   /** Like {@link #findReader}, for any kind of selection. */
@@ -112,30 +113,46 @@ public final class ReaderCache {
     return reader == null ? null : selections.findResult(reader, selection, mayBlock);
   }
 
-  /** Opens outside the cache's lock, so that a slow registry delays no other deployment. */
-  private FeatureReader openReader(Key key, @Nullable Entry cachedEntry) {
+  /** Like {@link #findReader}, but it blocks, and a failure does not count as a failed read. */
+  public FeatureReader getDiagnosticReader(
+      String deployment, String manifestId, @Nullable FeatureSelection selection) {
+    Names.checkName("deployment", deployment);
+    Key key = new Key(deployment, manifestId);
+    FeatureReader cached = findReader(deployment, manifestId, null, false);
+    FeatureReader reader = cached == null ? openReader(key, entries.getIfPresent(key)) : cached;
+    return selection == null
+        ? reader
+        : Objects.requireNonNull(selections.findResult(reader, selection, true));
+  }
+
+  private FeatureReader openCountedReader(Key key, @Nullable Entry cachedEntry) {
     Names.checkName("deployment", key.deployment());
     try {
-      Entry entry = cachedEntry == null ? openEntry(key) : cachedEntry;
-      int index = loops.getClientIndex();
-      FeatureReader reader =
-          clients.get(index).openReader(key.deployment(), entry.mainReader.getManifest());
-      FeatureReader concurrent = entry.readers.compareAndExchange(index, null, reader);
-      if (concurrent != null) {
-        reader.close();
-        return concurrent;
-      }
-      if (!entry.equals(entries.getIfPresent(key))) {
-        // The entry was evicted meanwhile, and may have been closed without this reader.
-        scheduleClose(entry);
-      }
-      return reader;
+      return openReader(key, cachedEntry);
     } catch (GenlockException e) {
       if (key.manifestId().length() <= MAX_REPORTED_ID_LENGTH) {
         client.recordUnopenedRead(key.deployment(), key.manifestId());
       }
       throw e;
     }
+  }
+
+  /** Opens outside the cache's lock, so that a slow registry delays no other deployment. */
+  private FeatureReader openReader(Key key, @Nullable Entry cachedEntry) {
+    Entry entry = cachedEntry == null ? openEntry(key) : cachedEntry;
+    int index = loops.getClientIndex();
+    FeatureReader reader =
+        clients.get(index).openReader(key.deployment(), entry.mainReader.getManifest());
+    FeatureReader concurrent = entry.readers.compareAndExchange(index, null, reader);
+    if (concurrent != null) {
+      reader.close();
+      return concurrent;
+    }
+    if (!entry.equals(entries.getIfPresent(key))) {
+      // The entry was evicted meanwhile, and may have been closed without this reader.
+      scheduleClose(entry);
+    }
+    return reader;
   }
 
   private Entry openEntry(Key key) {
