@@ -7,6 +7,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.LogTruncation;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
@@ -50,6 +51,7 @@ public final class WriterSession implements AutoCloseable {
   private @Nullable String startCause;
   private @Nullable Instant completeSince;
   private byte @Nullable [] resumeState;
+  private Map<String, LogTruncation> truncations = Map.of();
   private volatile boolean fenced;
 
   WriterSession(
@@ -96,6 +98,21 @@ public final class WriterSession implements AutoCloseable {
   /** Returns {@link WriterReply#knownPartitions}. */
   public Set<String> getKnownPartitions() {
     return opened.knownPartitions();
+  }
+
+  /** Returns {@link WriterReply#offsetOrderedPartitions}. */
+  public Set<String> getOffsetOrderedPartitions() {
+    return opened.offsetOrderedPartitions();
+  }
+
+  /** Returns {@link WriterReply#truncations}. */
+  public Map<String, LogTruncation> getTruncations() {
+    return opened.truncations();
+  }
+
+  /** Reports truncated partitions with the later checkpoints, which gives the source a gap. */
+  public synchronized void setTruncations(Map<String, LogTruncation> truncationsByPartition) {
+    truncations = Map.copyOf(truncationsByPartition);
   }
 
   /** Saves {@code state} with the later checkpoints, atomically with their positions. */
@@ -213,7 +230,8 @@ public final class WriterSession implements AutoCloseable {
             ++checkpointCount,
             completeSince,
             startCause,
-            resumeState);
+            resumeState,
+            truncations);
     CompletableFuture<Void> checkpoint =
         CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
             .thenCompose(none -> client.callAdminAsync(request))

@@ -229,7 +229,7 @@ class CorrectionTest extends ClientFixture {
       long micros = storedMicros + key - 7;
       positions.add(
           key % 3 == LittleEndian.getLong(keys.get(0), 0) % 3
-              ? new RowPosition(micros, storedNumber, false, 0, 0, micros, 0, false)
+              ? new RowPosition(micros, storedNumber, micros, 0, false)
               : null);
     }
     return new ClientReply.Positions(

@@ -11,7 +11,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyHash;
-import dev.genlock.core.row.RowPosition;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
@@ -159,16 +158,6 @@ public final class BulkClient {
                     new ClientRequest.ReadInputs(
                         topology.getShardMap(view.keyspaceId()).getShard(hash).id, view.id(), key),
                 reply -> RequestRetrier.expectReply(reply, ClientReply.Inputs.class)));
-  }
-
-  /** Returns the position of each key's row or tombstone, or {@link RowPosition#ABSENT}. */
-  public CompletableFuture<List<RowPosition>> readPositionsAsync(
-      SourceGeneration source, List<byte[]> keys) {
-    RowPosition[] positions = new RowPosition[keys.size()];
-    PositionReader.Listener listener = (index, position, reply) -> positions[index] = position;
-    return new PositionReader(context, topology, retrier, source, false, keys, listener)
-        .readAllKeys()
-        .thenApply(unused -> List.of(positions));
   }
 
   /** Passes on each key's greatest position in all generations that {@code source} writes to. */

@@ -26,12 +26,17 @@ public final class PartitionTags {
     return FIRST_PARTITION_TAG + partition;
   }
 
+  /** Returns whether rows with these tags have no order against each other. */
+  public static boolean isConflict(int tag, int otherTag) {
+    return tag != NONE && otherTag != NONE && tag != otherTag;
+  }
+
   /** Returns the refusal of {@code row} if it has no order against {@code stored}, or else null. */
   public static @Nullable GenlockException findConflict(
       String sourceName, byte[] row, int rowOffset, byte[] stored, int storedOffset) {
     int tag = StreamOrigin.getPartitionTag(row, rowOffset);
     int storedTag = StreamOrigin.getPartitionTag(stored, storedOffset);
-    if (tag == NONE || storedTag == NONE || tag == storedTag) {
+    if (!isConflict(tag, storedTag)) {
       return null;
     }
     return createRefusal(

@@ -1,5 +1,6 @@
 package dev.genlock.core.row;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 
 /**
@@ -17,6 +18,9 @@ import java.util.Arrays;
  *
  * <p>The order time comes first, so an as-of time or a retention floor that removes a row also
  * removes every row that it supersedes.
+ *
+ * @param partitionTag see {@link PartitionTags}; it has no part in the order
+ * @param hasOwnOrderTime whether its {@link StreamOrigin} states an order time; nor has this
  */
 public record RowPosition(
     long orderMicros,
@@ -26,11 +30,33 @@ public record RowPosition(
     long recordOffset,
     long eventMicros,
     long createdMicros,
-    boolean isTombstone)
+    boolean isTombstone,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int partitionTag,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnOrderTime)
     implements Comparable<RowPosition> {
   /** Stands for a key without a row, and precedes every other position. */
   public static final RowPosition ABSENT =
-      new RowPosition(Long.MIN_VALUE, 0, false, 0, 0, Long.MIN_VALUE, Long.MIN_VALUE, true);
+      new RowPosition(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE, true);
+
+  /** Creates the position of a row without stream origin. */
+  public RowPosition(
+      long orderMicros,
+      long correctionNumber,
+      long eventMicros,
+      long createdMicros,
+      boolean isTombstone) {
+    this(
+        orderMicros,
+        correctionNumber,
+        false,
+        0,
+        0,
+        eventMicros,
+        createdMicros,
+        isTombstone,
+        PartitionTags.NONE,
+        false);
+  }
 
   /** Returns the position of an encoded row. */
   public static RowPosition read(byte[] row, int offset, int length) {
@@ -41,9 +67,6 @@ public record RowPosition(
       return new RowPosition(
           RowTrailer.getOrderMicros(row, offset, length),
           correctionNumber,
-          false,
-          0,
-          0,
           RowHeader.getEventTimeMicros(row, offset),
           StreamOrigin.getRecordOffset(row, offset),
           RowHeader.isTombstone(row, offset));
@@ -56,7 +79,9 @@ public record RowPosition(
         hasStreamOrigin ? StreamOrigin.getRecordOffset(row, offset) : 0,
         RowHeader.getEventTimeMicros(row, offset),
         RowHeader.getCreatedTimeMicros(row, offset),
-        RowHeader.isTombstone(row, offset));
+        RowHeader.isTombstone(row, offset),
+        StreamOrigin.getPartitionTag(row, offset),
+        StreamOrigin.hasOrderTime(row, offset));
   }
 
   /** Returns a negative number, zero or a positive number as {@code a} is older, equal or newer. */

@@ -125,9 +125,13 @@ public final class StreamOrigin {
             row, offset + RowTrailer.getValueLength(row, offset, length) - Long.BYTES);
   }
 
+  static boolean hasOrderTime(byte[] row, int offset) {
+    return (getBits(row, offset) & ORDER_TIME_BIT) != 0;
+  }
+
   /** Returns the order time that the writer stated, or else the event time. */
   static long getOrderMicros(byte[] row, int offset, int length) {
-    return (getBits(row, offset) & ORDER_TIME_BIT) == 0
+    return !hasOrderTime(row, offset)
         ? RowHeader.getEventTimeMicros(row, offset)
         : LittleEndian.getLong(
             row,

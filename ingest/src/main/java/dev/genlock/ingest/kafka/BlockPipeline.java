@@ -2,15 +2,15 @@ package dev.genlock.ingest.kafka;
 
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -18,74 +18,100 @@ import java.util.concurrent.CompletionException;
  * Writes positioned rows in blocks, several at a time. Their order does not matter. Not
  * thread-safe.
  *
- * <p>The pipeline stops at a {@link SuspectRow} that an earlier record supersedes, before any
- * checkpoint passes it. It asks the store only if a row of the suspect's block was superseded, or
- * if that earlier record may be unacknowledged and arrive later.
+ * <p>The pipeline stops at a record that fails its {@link OrderCheck}, before any checkpoint passes
+ * it. Records that need their check before the write are deferred, with the later ones of their
+ * keys. They are checked in order once all other rows are saved, and no other write overlaps
+ * theirs.
  */
 final class BlockPipeline {
   private static final int BLOCK_BYTES = 1 << 20;
   private static final int MAX_PENDING_BLOCK_COUNT = 8;
 
-  /** What must be known of a block until its write is checked. */
-  private static final class Block {
-    final Set<ByteBuffer> keysOrderedByTimestamp = new HashSet<>();
-    final List<SuspectRow> suspectRows = new ArrayList<>();
-    final List<SuspectRow> rowsAfterPendingRecord = new ArrayList<>();
-    long maxOrderMicros = Long.MIN_VALUE;
-  }
+  /** {@code suspects} are checked if any row of the write was superseded. */
+  private record PendingWrite(
+      List<PositionedRecord> suspects, CompletableFuture<WriteResult> result) {}
 
-  private record PendingWrite(Block block, CompletableFuture<WriteResult> result) {}
-
-  private final IngestSettings settings;
   private final int sourceId;
   private final int blockBytes;
   private final RowSink sink;
   private final IngestMetrics metrics;
+  private final OrderCheck orderCheck;
   private final RowBlockWriter rows = new RowBlockWriter();
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
-  private Block block = new Block();
+  private final Map<ByteBuffer, List<PositionedRecord>> deferredRecords = new LinkedHashMap<>();
+  private int deferredBytes;
+  private List<PositionedRecord> suspects = new ArrayList<>();
 
-  BlockPipeline(
-      IngestSettings settings, SourceGeneration source, RowSink sink, IngestMetrics metrics) {
-    this.settings = settings;
-    sourceId = source.id();
+  BlockPipeline(IngestContext context, OrderCheck orderCheck) {
+    this.orderCheck = orderCheck;
+    sourceId = context.source().id();
     // The client buffers a copy of each block for each grouping.
-    blockBytes = BLOCK_BYTES / source.definition().countGroupings();
-    this.sink = sink;
-    this.metrics = metrics;
+    blockBytes = BLOCK_BYTES / context.source().definition().countGroupings();
+    sink = context.sink();
+    metrics = context.metrics();
   }
 
-  /**
-   * Adds {@code bytes}, which are {@code row} with its position.
-   *
-   * @param maxTimestampMillis see {@link KafkaResumeState.Partition}
-   */
-  void addRow(int partition, DecodedRow row, byte[] bytes, long maxTimestampMillis) {
-    byte[] key = row.key();
-    SuspectRow.Kind kind = SuspectRow.findKind(row, maxTimestampMillis, settings.overrides());
-    if (kind != null) {
-      SuspectRow suspect =
-          new SuspectRow(
-              partition, key, RowPosition.read(bytes, 0, bytes.length), kind, maxTimestampMillis);
-      block.suspectRows.add(suspect);
-      if (kind == SuspectRow.Kind.DELETE
-          ? hasPendingRowAfter(row.getOrderMicros())
-          : hasPendingRecord(ByteBuffer.wrap(key))) {
-        block.rowsAfterPendingRecord.add(suspect);
+  void addRecord(PositionedRecord record) {
+    byte[] key = record.row().key();
+    if (orderCheck.needsCheckBeforeWrite(record)
+        || (!deferredRecords.isEmpty() && deferredRecords.containsKey(ByteBuffer.wrap(key)))) {
+      deferredRecords.computeIfAbsent(ByteBuffer.wrap(key), _ -> new ArrayList<>(1)).add(record);
+      deferredBytes += key.length + record.bytes().length;
+      if (deferredBytes >= blockBytes) {
+        flush();
+      }
+      return;
+    }
+    if (orderCheck.needsCheckIfSuperseded(record)) {
+      suspects.add(record);
+    }
+    appendRow(record);
+    if (rows.size() >= blockBytes) {
+      startWrite();
+    }
+  }
+
+  /** Starts to write the rows that were added. It waits for them if any is deferred. */
+  void submitBlock() {
+    if (deferredRecords.isEmpty()) {
+      startWrite();
+    } else {
+      flush();
+    }
+  }
+
+  /** Returns once all rows that were added are saved. */
+  void flush() {
+    finishWrites();
+    if (deferredRecords.isEmpty()) {
+      return;
+    }
+    Iterator<RowPosition> positions =
+        sink.readPositions(deferredRecords.keySet().stream().map(ByteBuffer::array).toList())
+            .iterator();
+    for (List<PositionedRecord> records : deferredRecords.values()) {
+      RowPosition stored = positions.next();
+      for (PositionedRecord record : records) {
+        if (orderCheck.checkRecord(record, stored)) {
+          appendRow(record);
+          RowPosition position = record.readPosition();
+          stored = position.compareTo(stored) > 0 ? position : stored;
+        } else {
+          countRows(new WriteResult(1, 1));
+        }
       }
     }
-    block.maxOrderMicros = Math.max(block.maxOrderMicros, row.getOrderMicros());
-    if (row.isOrderedByTimestamp()) {
-      block.keysOrderedByTimestamp.add(ByteBuffer.wrap(key));
-    }
-    rows.append(sourceId, key, 0, key.length, bytes, 0, bytes.length);
-    if (rows.size() >= blockBytes) {
-      submitBlock();
-    }
+    deferredRecords.clear();
+    deferredBytes = 0;
+    finishWrites();
   }
 
-  /** Starts to write the rows that were added. */
-  void submitBlock() {
+  private void appendRow(PositionedRecord record) {
+    byte[] key = record.row().key();
+    rows.append(sourceId, key, 0, key.length, record.bytes(), 0, record.bytes().length);
+  }
+
+  private void startWrite() {
     if (rows.size() == 0) {
       return;
     }
@@ -93,27 +119,16 @@ final class BlockPipeline {
       finishOldestWrite();
     }
     pendingWrites.add(
-        new PendingWrite(block, sink.writeBlock(rows.toByteArray()).thenApply(this::countRows)));
+        new PendingWrite(suspects, sink.writeBlock(rows.toByteArray()).thenApply(this::countRows)));
     rows.clear();
-    block = new Block();
+    suspects = new ArrayList<>();
   }
 
-  /** Returns once all rows that were added are saved. */
-  void flush() {
-    submitBlock();
+  private void finishWrites() {
+    startWrite();
     while (!pendingWrites.isEmpty()) {
       finishOldestWrite();
     }
-  }
-
-  private boolean hasPendingRecord(ByteBuffer key) {
-    return block.keysOrderedByTimestamp.contains(key)
-        || pendingWrites.stream()
-            .anyMatch(write -> write.block().keysOrderedByTimestamp.contains(key));
-  }
-
-  private boolean hasPendingRowAfter(long orderMicros) {
-    return pendingWrites.stream().anyMatch(write -> write.block().maxOrderMicros > orderMicros);
   }
 
   private WriteResult countRows(WriteResult result) {
@@ -133,27 +148,12 @@ final class BlockPipeline {
 
   private void finishOldestWrite() {
     PendingWrite write = pendingWrites.removeFirst();
-    List<SuspectRow> suspects =
-        awaitResult(write).supersededRowCount() > 0
-            ? write.block().suspectRows
-            : write.block().rowsAfterPendingRecord;
-    if (suspects.isEmpty()) {
+    if (awaitResult(write).supersededRowCount() == 0 || write.suspects().isEmpty()) {
       return;
     }
-    List<RowPosition> stored = sink.readPositions(suspects.stream().map(SuspectRow::key).toList());
-    for (int index = 0; index < suspects.size(); index++) {
-      SuspectRow suspect = suspects.get(index);
-      if (suspect.isSupersededByEarlierRecord(stored.get(index))) {
-        throw new RecordStopException(
-            settings.topic(),
-            suspect.partition(),
-            suspect.position().recordOffset(),
-            RecordStopException.addSkipHint(
-                suspect.describeProblem(stored.get(index)),
-                suspect.partition(),
-                suspect.position().recordOffset()),
-            RecordStopException.Progress.NONE);
-      }
-    }
+    Iterator<RowPosition> positions =
+        sink.readPositions(write.suspects().stream().map(record -> record.row().key()).toList())
+            .iterator();
+    write.suspects().forEach(record -> orderCheck.checkRecord(record, positions.next()));
   }
 }

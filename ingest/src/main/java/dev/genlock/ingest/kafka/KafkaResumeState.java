@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.genlock.core.definition.TieOrder;
+import dev.genlock.protocol.admin.LogTruncation;
 import dev.genlock.protocol.codec.MessageCodec;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,8 @@ record KafkaResumeState(
    * @param hasRow whether a row that is no delete was written
    * @param maxTimestampMillis the greatest timestamp of the records that it orders; see {@link
    *     DecodedRow#isOrderedByTimestamp}
+   * @param maxRecordMillis the greatest timestamp of all written records, or 0 if it is unknown
+   * @param truncation null unless a writer has noticed one
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Partition(
@@ -48,8 +51,12 @@ record KafkaResumeState(
       int leaderEpoch,
       boolean hasRow,
       long maxTimestampMillis,
-      @Nullable RejectionCounts rejections) {
-    static Partition createFirst(long startOffset, long backlogEndOffset, boolean hasRow) {
+      @Nullable RejectionCounts rejections,
+      long maxRecordMillis,
+      @Nullable LogTruncation truncation) {
+    /** A skipped record without a value may have any timestamp up to {@code nowMicros}. */
+    static Partition createFirst(
+        long startOffset, long backlogEndOffset, boolean hasRow, long nowMicros) {
       return new Partition(
           startOffset,
           startOffset,
@@ -57,7 +64,9 @@ record KafkaResumeState(
           startOffset,
           RecordSource.UNKNOWN_EPOCH,
           hasRow,
-          Long.MIN_VALUE,
+          startOffset == 0 ? Long.MIN_VALUE : nowMicros / 1000,
+          null,
+          0,
           null);
     }
   }
@@ -111,5 +120,17 @@ record KafkaResumeState(
           formatPartitionName(topicId, partition), partitions.get(partition).nextOffset());
     }
     return positions;
+  }
+
+  /** Returns the truncation of each partition that has one, by name. */
+  Map<String, LogTruncation> listTruncations() {
+    Map<String, LogTruncation> truncations = new HashMap<>();
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      LogTruncation truncation = partitions.get(partition).truncation();
+      if (truncation != null) {
+        truncations.put(formatPartitionName(topicId, partition), truncation);
+      }
+    }
+    return truncations;
   }
 }

@@ -1,6 +1,8 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.ingest.kafka.RecordSource.LogRange;
+import dev.genlock.protocol.admin.LogTruncation;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ final class PartitionCursor {
   private boolean hasRow;
   private long maxTimestampMillis;
   private @Nullable RejectionCounts rejections;
+  private long maxRecordMillis;
+  private @Nullable LogTruncation truncation;
   private boolean needsSeek = true;
   private boolean isTruncated;
   private long refusedOffset = NO_OFFSET;
@@ -39,6 +43,8 @@ final class PartitionCursor {
     hasRow = state.hasRow();
     maxTimestampMillis = state.maxTimestampMillis();
     rejections = state.rejections();
+    maxRecordMillis = state.maxRecordMillis();
+    truncation = state.truncation();
   }
 
   KafkaResumeState.Partition captureState() {
@@ -50,7 +56,9 @@ final class PartitionCursor {
         leaderEpoch,
         hasRow,
         maxTimestampMillis,
-        rejections);
+        rejections,
+        maxRecordMillis,
+        truncation);
   }
 
   long getNextOffset() {
@@ -74,6 +82,7 @@ final class PartitionCursor {
   /** Returns to the end of the log at the time of the watermark, as far as the log allows. */
   void rewindToWatermark(LogRange range) {
     nextOffset = Math.min(nextOffset, Math.max(watermarkOffset, range.startOffset()));
+    maxRecordMillis = 0;
     needsSeek = true;
   }
 
@@ -85,15 +94,30 @@ final class PartitionCursor {
     return hasRow;
   }
 
-  long getMaxTimestampMillis() {
-    return maxTimestampMillis;
-  }
-
-  void observeRow(DecodedRow row) {
+  /** Takes the next record that is written. {@code bytes} are {@code row} with its position. */
+  PositionedRecord observeRow(ConsumerRecord<?, ?> record, DecodedRow row, byte[] bytes) {
     hasRow |= !row.isDelete();
+    maxRecordMillis = Math.max(maxRecordMillis, record.timestamp());
     if (row.isOrderedByTimestamp()) {
       maxTimestampMillis = Math.max(maxTimestampMillis, row.getOrderMicros() / 1000);
     }
+    return new PositionedRecord(
+        record.partition(),
+        record.offset(),
+        record.leaderEpoch().orElse(RecordSource.UNKNOWN_EPOCH),
+        record.timestamp(),
+        row,
+        bytes,
+        maxTimestampMillis,
+        maxRecordMillis);
+  }
+
+  @Nullable LogTruncation getTruncation() {
+    return truncation;
+  }
+
+  void addTruncation(LogTruncation added) {
+    truncation = truncation == null ? added : truncation.merge(added);
   }
 
   /** Returns whether the rejections, with the one at {@code offset}, exceed their limit. */
@@ -125,10 +149,12 @@ final class PartitionCursor {
   }
 
   /** Returns the cause of a loss, or null if the position already was in {@code range}. */
-  @Nullable String moveIntoRange(LogRange range, boolean isPositioned) {
+  @Nullable String moveIntoRange(LogRange range, boolean isPositioned, long clusterMicros) {
     needsSeek |= !isPositioned;
     // A truncated log may have grown past the refused offset again.
     if (isTruncated || nextOffset > range.endOffset() || refusedOffset >= range.startOffset()) {
+      addTruncation(new LogTruncation(clusterMicros, leaderEpoch));
+      maxRecordMillis = 0;
       startOffset = Math.clamp(startOffset, range.startOffset(), range.endOffset());
       nextOffset = Math.clamp(nextOffset, range.startOffset(), startOffset);
       backlogEndOffset = Math.min(backlogEndOffset, range.endOffset());

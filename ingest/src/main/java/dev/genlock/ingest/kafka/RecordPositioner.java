@@ -5,6 +5,7 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.StreamOrigin;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -18,10 +19,12 @@ final class RecordPositioner {
   private final IngestSettings settings;
   private final TieOrder tieOrder;
   private final boolean needsFixedPartitions;
+  private final boolean hasEvents;
   private final boolean hasSeveralGroupings;
 
   RecordPositioner(
       IngestSettings settings, SourceDefinition source, TieOrder tieOrder, int partitionCount) {
+    hasEvents = source.isEventSource();
     hasSeveralGroupings = source.countGroupings() > 1;
     this.settings = settings;
     this.tieOrder = tieOrder;
@@ -34,16 +37,25 @@ final class RecordPositioner {
   }
 
   /**
-   * Returns the bytes to write for {@code row}.
+   * Returns the bytes to write for {@code row}. A {@code _delete} at a whole millisecond states the
+   * end of that millisecond as its order time. That leaves its position as it is, and tells it from
+   * a record without a value.
    *
    * @throws AmbiguousRecordException if the tie order does not fit {@code record}
    */
   byte[] positionRow(ConsumerRecord<byte[], byte[]> record, DecodedRow row) {
     int partitionTag = selectPartitionTag(record);
+    boolean resemblesRecordWithoutValue =
+        row.isDelete()
+            && !row.isOrderedByTimestamp()
+            && !hasEvents
+            && row.getEventMicros() % 1000 == 0;
     return StreamOrigin.markRow(
         row.bytes(),
         row.bytes().length,
-        row.getOrderMicros(),
+        resemblesRecordWithoutValue
+            ? Timestamps.roundUpToEndOfMillisecond(row.getEventMicros())
+            : row.getOrderMicros(),
         computeTieValue(record, row, partitionTag),
         record.offset(),
         partitionTag);
@@ -64,16 +76,21 @@ final class RecordPositioner {
       if (!row.hasCreatedTime()) {
         throw new AmbiguousRecordException(
             "the source has \"tie_order: created_time\", but the record has no _created_time. Make"
-                + " the producer send it, and delete with _delete. Or change the line to"
-                + " \"tie_order: timestamp\", apply it and pass --ignore-created-time.");
+                + " the producer send it, and delete with _delete. Or declare \"tie_order: timestamp\","
+                + " with a new revision if the source has saved records, apply it and pass"
+                + " --ignore-created-time.");
       }
       return row.getCreatedMicros();
     } else if (row.hasCreatedTime() && !settings.overrides().ignoresCreatedTime()) {
       throw new AmbiguousRecordException(
-          ("the record has a _created_time. Add the line \"tie_order: created_time\" to source %s and"
+          ("the record has a _created_time. Add the line \"tie_order: created_time\" to source %s%s and"
                   + " apply it if every record has one and deletes use _delete. Otherwise pass"
                   + " --ignore-created-time.")
-              .formatted(settings.source().name()));
+              .formatted(
+                  settings.source().name(),
+                  tieOrder == TieOrder.OFFSET
+                      ? ""
+                      : ", with a new revision if it has saved records,"));
     }
     // Producers spread records without a key over the partitions, whose offsets are unrelated.
     if (tieOrder == TieOrder.OFFSET && partitionTag != PartitionTags.KEYLESS) {

@@ -94,8 +94,7 @@ final class RecordProcessor {
               .formatted(record.offset()));
     }
     consecutiveRejectionCount = 0;
-    cursor.observeRow(row);
-    pipeline.addRow(record.partition(), row, bytes, cursor.getMaxTimestampMillis());
+    pipeline.addRecord(cursor.observeRow(record, row, bytes));
   }
 
   private @Nullable DecodedRow decodeRecord(PreparedRecord prepared) {

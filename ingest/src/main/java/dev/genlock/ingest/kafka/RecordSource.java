@@ -3,6 +3,7 @@ package dev.genlock.ingest.kafka;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -28,6 +29,13 @@ interface RecordSource {
    */
   record Topic(
       String id, List<LogRange> ranges, @Nullable Duration deleteRetention, boolean isConfirmed) {
+    /** Matches the partitions of ingest nodes, and not those that other jobs name. */
+    private static final Pattern PARTITION_NAME = Pattern.compile("[\\w.-]+/[\\w-]{22}/[0-9]+");
+
+    boolean isOtherTopicsPartition(String name) {
+      return !name.startsWith(id + "/") && PARTITION_NAME.matcher(name).matches();
+    }
+
     List<Long> listEndOffsets() {
       return ranges.stream().map(LogRange::endOffset).toList();
     }

@@ -4,6 +4,7 @@ import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowPosition;
+import dev.genlock.protocol.admin.LogTruncation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,12 @@ interface RowSink {
   /** Returns how far releases before 0.4.0 had read each partition into those generations. */
   Map<String, Long> getLegacyPositions();
 
+  /** Returns those of {@link #getKnownPartitions} that were read under {@code offset} order. */
+  Set<String> getOffsetOrderedPartitions();
+
+  /** Returns the truncations that any writer has noticed in those partitions, by name. */
+  Map<String, LogTruncation> getTruncations();
+
   /** Returns the source's current {@code tie_order}. */
   TieOrder getTieOrder();
 
@@ -53,7 +60,7 @@ interface RowSink {
 
   CompletableFuture<WriteResult> writeBlock(byte[] rowBlock);
 
-  /** Returns the position of the stored row or tombstone of each of {@code keys}. */
+  /** Returns the greatest position that each of {@code keys} has in those generations. */
   List<RowPosition> readPositions(List<byte[]> keys);
 
   /** Reports an invalid record with the next checkpoint. */

@@ -9,6 +9,7 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.LogTruncation;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,16 @@ final class SessionRowSink implements RowSink {
     return session.getMigratedPositions();
   }
 
+  @Override
+  public Set<String> getOffsetOrderedPartitions() {
+    return session.getOffsetOrderedPartitions();
+  }
+
+  @Override
+  public Map<String, LogTruncation> getTruncations() {
+    return session.getTruncations();
+  }
+
   /** Returns the result of the last lookup and starts the next, so that no outage blocks it. */
   @Override
   public TieOrder getTieOrder() {
@@ -104,7 +115,13 @@ final class SessionRowSink implements RowSink {
   public List<RowPosition> readPositions(List<byte[]> keys) {
     while (true) {
       try {
-        return client.getBulkClient().readPositionsAsync(writer.getSource(), keys).join();
+        RowPosition[] positions = new RowPosition[keys.size()];
+        client
+            .getBulkClient()
+            .readFedPositionsAsync(
+                writer.getSource(), keys, (index, position, _) -> positions[index] = position)
+            .join();
+        return List.of(positions);
       } catch (CompletionException error) {
         if (isStopping.getAsBoolean()
             || !(error.getCause() instanceof GenlockException cause)
@@ -124,6 +141,7 @@ final class SessionRowSink implements RowSink {
   @Override
   public CompletableFuture<Void> saveCheckpoint(KafkaResumeState state) {
     session.setResumeState(state.encode());
+    session.setTruncations(state.listTruncations());
     session.setCompleteSince(
         convertToInstant(state.interval().getSinceMicros()), state.interval().describeStart());
     return session.checkpointAsync(

@@ -63,7 +63,7 @@ record StartPlanner(IngestContext context) {
         }
       }
       refuseOldOffset(topic, partition, offset);
-      partitions.add(Partition.createFirst(offset, range.endOffset(), false));
+      partitions.add(Partition.createFirst(offset, range.endOffset(), false, nowMicros));
     }
     return createState(
         topic.id(),
@@ -86,7 +86,7 @@ record StartPlanner(IngestContext context) {
       throw GenlockException.invalidArgument(
           ("a release before 0.4.0 has saved partition %d of topic %s up to offset %d, and writer %s would"
                   + " start at offset %d. Each record that is read again supersedes the pushed and merged rows"
-                  + " of its key and millisecond. Pass --start-from with a time after the upgrade, or"
+                  + " of its key and millisecond. Start a new --writer with --start-from and a time after the upgrade, or pass"
                   + " --replay-old-offsets to accept that.")
               .formatted(
                   partition,
@@ -98,21 +98,27 @@ record StartPlanner(IngestContext context) {
   }
 
   /**
-   * Converts the checkpoint of a release before 0.4.0. Its rows have no offsets, and every record
-   * supersedes those of its millisecond, so only the positions and the interval matter.
+   * Converts the checkpoint of a release before 0.4.0. Its rows have no offsets, so only the
+   * positions and the interval matter.
    */
   private KafkaResumeState convertPositions(Topic topic, RowSink.Checkpoint checkpoint) {
     long nowMicros = context.getClusterMicros();
     Map<String, Long> positions = checkpoint.positions();
     List<Partition> partitions = new ArrayList<>();
+    int savedCount = 0;
     for (LogRange range : topic.ranges()) {
-      Long offset =
-          positions.get(KafkaResumeState.formatPartitionName(topic.id(), partitions.size()));
-      if (offset == null) {
-        break;
+      int partition = partitions.size();
+      Long saved = positions.get(KafkaResumeState.formatPartitionName(topic.id(), partition));
+      long offset = saved == null ? 0 : saved;
+      // EarlierOrders skips what another writer saved, but a fed generation's rows hide its own.
+      if (!context.source().projectionIds().isEmpty()) {
+        refuseOldOffset(topic, partition, offset);
       }
-      partitions.add(Partition.createFirst(offset, range.endOffset(), true));
+      partitions.add(Partition.createFirst(offset, range.endOffset(), saved != null, nowMicros));
+      savedCount = saved == null ? savedCount : partitions.size();
     }
+    // The others were added since the checkpoint.
+    partitions = partitions.subList(0, savedCount);
     Interval interval =
         new Interval(
             nowMicros, Long.MIN_VALUE, checkpoint.sinceMicros(), null, checkpoint.untilMicros());

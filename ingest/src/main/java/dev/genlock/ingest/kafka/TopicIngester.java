@@ -64,6 +64,12 @@ final class TopicIngester {
       TopicPass current = selectPass(topic);
       if (current != null) {
         current.updateTopic(topic, clusterMicros);
+        GenlockException refusal = current.findTruncationRefusal();
+        if (refusal != null) {
+          // The checkpoint tells the other writers. If it fails, a restart notices the same.
+          saveProgress();
+          throw refusal;
+        }
         lagOffsetCount = current.countUnreadOffsets();
         hasValidPositions = true;
       }

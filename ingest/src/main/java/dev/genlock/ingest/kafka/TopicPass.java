@@ -8,13 +8,13 @@ import dev.genlock.ingest.kafka.KafkaResumeState.Partition;
 import dev.genlock.ingest.kafka.ParallelDecoder.PreparedRecord;
 import dev.genlock.ingest.kafka.RecordSource.LogRange;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
+import dev.genlock.protocol.admin.LogTruncation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class TopicPass {
-  /** Matches the partitions of ingest nodes, and not those that other jobs name. */
-  private static final Pattern PARTITION_NAME = Pattern.compile("[\\w.-]+/[\\w-]{22}/[0-9]+");
-
   private final IngestContext context;
   private final TieOrder tieOrder;
   private final @Nullable Long startFromMicros;
@@ -46,6 +43,8 @@ final class TopicPass {
     this.tieOrder = tieOrder;
     startFromMicros = state.startFromMicros();
     earlierViolation = findViolation(state);
+    List<Partition> saved = state.topicId().equals(topic.id()) ? state.partitions() : List.of();
+    createCursors(saved, state.tieOrder());
     checkOtherWriters();
     Instant completeSince = context.settings().completeSince();
     interval =
@@ -55,31 +54,38 @@ final class TopicPass {
             context.source().definition().isEventSource(),
             context::getClusterMicros,
             context.metrics().losses());
-    createCursors(state);
+    if (saved.isEmpty()) {
+      interval.recordLoss(0, "the topic was replaced");
+    }
     context.decoder().restoreState(state.decoderState());
     RecordPositioner positioner =
         new RecordPositioner(
             context.settings(), context.source().definition(), tieOrder, cursors.size());
-    pipeline =
-        new BlockPipeline(context.settings(), context.source(), context.sink(), context.metrics());
+    EarlierOrders earlierOrders =
+        new EarlierOrders(context, tieOrder, topic, cursors, state.interval().firstStartMicros());
+    pipeline = new BlockPipeline(context, new OrderCheck(context, tieOrder, earlierOrders));
     processor = new RecordProcessor(context, positioner, pipeline, interval);
   }
 
-  private void createCursors(KafkaResumeState state) {
-    List<Partition> saved = state.topicId().equals(topic.id()) ? state.partitions() : List.of();
-    if (saved.isEmpty()) {
-      interval.recordLoss(0, "the topic was replaced");
-    }
+  private void createCursors(List<Partition> saved, TieOrder savedOrder) {
     for (LogRange range : topic.ranges()) {
       // An added partition starts at 0, so that its expired records are noticed.
       PartitionCursor cursor =
           new PartitionCursor(
               cursors.size() < saved.size()
                   ? saved.get(cursors.size())
-                  : Partition.createFirst(0, 0, false));
-      if (state.tieOrder() == TieOrder.OFFSET && tieOrder == TieOrder.TIMESTAMP) {
+                  : Partition.createFirst(0, 0, false, 0));
+      if (savedOrder == TieOrder.OFFSET && tieOrder == TieOrder.TIMESTAMP) {
         // A saved record from after the watermark may be newer than an unread one of its key.
         cursor.rewindToWatermark(range);
+      }
+      LogTruncation truncation =
+          context
+              .sink()
+              .getTruncations()
+              .get(KafkaResumeState.formatPartitionName(topic.id(), cursors.size()));
+      if (truncation != null) {
+        cursor.addTruncation(truncation);
       }
       cursors.add(cursor);
     }
@@ -118,8 +124,7 @@ final class TopicPass {
     Set<String> ownPartitions = context.sink().getResumeCheckpoint().positions().keySet();
     for (String partition : context.sink().getKnownPartitions()) {
       if (partition.startsWith(name + "/")
-          && PARTITION_NAME.matcher(partition).matches()
-          && !partition.startsWith(topic.id() + "/")
+          && topic.isOtherTopicsPartition(partition)
           && !ownPartitions.contains(partition)) {
         throw GenlockException.invalidArgument(
             ("the source has rows of topic %s, which has the name of topic %s but is in another Kafka cluster or was deleted;"
@@ -138,6 +143,23 @@ final class TopicPass {
     if (tieOrder == TieOrder.OFFSET && violation != null) {
       throw PartitionTags.createRefusal(context.settings().source().name(), violation);
     }
+    GenlockException refusal = findTruncationRefusal();
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /** Returns the error if offsets are the tie order and a partition has reused some, or null. */
+  @Nullable GenlockException findTruncationRefusal() {
+    for (int partition = 0; partition < cursors.size(); partition++) {
+      if (tieOrder == TieOrder.OFFSET && cursors.get(partition).getTruncation() != null) {
+        return PartitionTags.createRefusal(
+            context.settings().source().name(),
+            "the broker truncated partition %d of topic %s"
+                .formatted(partition, context.settings().topic()));
+      }
+    }
+    return null;
   }
 
   private @Nullable String findViolationByOthers(Set<String> knownPartitions) {
@@ -145,7 +167,7 @@ final class TopicPass {
     for (String name : knownPartitions) {
       if (name.startsWith(topic.id() + "/")) {
         ownCount++;
-      } else if (PARTITION_NAME.matcher(name).matches()) {
+      } else if (topic.isOtherTopicsPartition(name)) {
         return "the source has rows of topic %s besides those of %s"
             .formatted(name.substring(0, name.lastIndexOf('/')), topic.id());
       }
@@ -165,10 +187,11 @@ final class TopicPass {
   void updateTopic(Topic current, long clusterMicros) {
     topic = current;
     RecordSource records = context.records();
+    long nowMicros = context.getClusterMicros();
     for (int partition = 0; partition < cursors.size(); partition++) {
       PartitionCursor cursor = cursors.get(partition);
       LogRange range = topic.ranges().get(partition);
-      String lossCause = cursor.moveIntoRange(range, records.isPositioned(partition));
+      String lossCause = cursor.moveIntoRange(range, records.isPositioned(partition), nowMicros);
       if (lossCause != null) {
         interval.recordLoss(partition, lossCause);
       }

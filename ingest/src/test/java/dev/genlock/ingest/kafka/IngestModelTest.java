@@ -86,6 +86,24 @@ class IngestModelTest {
     assertThat(lossCount).isGreaterThan(SEED_COUNT / 2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OFFSET", "TIMESTAMP"})
+  void recordWithoutAValueFollowsTheLogOrStopsTheNode(TieOrder tieOrder) {
+    int stopCount = 0;
+    for (int seed = 0; seed < 10 * SEED_COUNT; seed++) {
+      stopCount += new DeleteHistory(seed, tieOrder).checkOutcome() ? 1 : 0;
+    }
+    assertThat(stopCount).isBetween(SEED_COUNT, 9 * SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(OrderChangeHistory.Change.class)
+  void noReplayServesAnEarlierRecordAfterTheOrderChanged(OrderChangeHistory.Change change) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      new OrderChangeHistory(seed).checkOutcome(change);
+    }
+  }
+
   private static final class History extends IngestFixture {
     private final int seed;
     private final TieOrder tieOrder;

@@ -15,6 +15,7 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.LogTruncation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +57,8 @@ final class MemoryGeneration {
   private final Map<String, RowSink.Checkpoint> checkpoints = new HashMap<>();
   private final Set<String> knownPartitions = new HashSet<>();
   private final Map<String, Long> legacyPositions = new HashMap<>();
+  private final Set<String> offsetOrderedPartitions = new HashSet<>();
+  private final Map<String, LogTruncation> truncations = new HashMap<>();
   private TieOrder tieOrder = TieOrder.OFFSET;
   private boolean isTieOrderDeclared;
   private int lookupCount;
@@ -194,6 +197,16 @@ final class MemoryGeneration {
       }
 
       @Override
+      public Set<String> getOffsetOrderedPartitions() {
+        return offsetOrderedPartitions;
+      }
+
+      @Override
+      public Map<String, LogTruncation> getTruncations() {
+        return truncations;
+      }
+
+      @Override
       public TieOrder getTieOrder() {
         return tieOrder;
       }
@@ -228,6 +241,10 @@ final class MemoryGeneration {
           return heldCheckpoint;
         }
         knownPartitions.addAll(state.listPositions().keySet());
+        if (tieOrder == TieOrder.OFFSET) {
+          offsetOrderedPartitions.addAll(state.listPositions().keySet());
+        }
+        truncations.putAll(state.listTruncations());
         // As in the registry, the positions of a replaced topic stay.
         Map<String, Long> positions =
             new HashMap<>(checkpoints.getOrDefault(writer, empty).positions());

@@ -7,8 +7,11 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.kafka.StopOverrides.RecordId;
+import dev.genlock.protocol.codec.MessageCodec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -428,7 +431,9 @@ class RecordOrderTest extends IngestFixture {
     sendDelete("a", MILLIS + 300);
     sendRow("b", MICROS, 1);
     runNode();
-    assertThat(generation.getLookupCount()).isZero();
+    assertThat(generation.getLookupCount()).as("only the delete is looked up").isOne();
+    topic.append(0, MILLIS, "e", addDeleteFlag(formatRow("e", MICROS + 1000, 0)));
+    sendRow("e", MICROS, 5);
     sendRow("b", MICROS - 1000, 2);
     sendRow("c", MICROS, 3);
     sendDelete("c", MILLIS + 300);
@@ -503,6 +508,24 @@ class RecordOrderTest extends IngestFixture {
     overrides = new StopOverrides(Set.of(), false, false, true, false, false, false);
     runNode("replay");
     assertThat(generation.readValue("a")).isNull();
+  }
+
+  @Test
+  void feederThatIsBehindAnotherWriterOfAnEarlierReleaseNeedsAnOption() {
+    projectionIds = List.of(4);
+    sendRow("a", MICROS, 1);
+    generation.addLegacyWriter("kafka", Map.of(topic.getId() + "/0", 0L), MICROS, MICROS + 1);
+    generation.addLegacyWriter("ahead", Map.of(topic.getId() + "/0", 1L), MICROS, MICROS + 1);
+
+    assertStops("up to offset 1", "--start-from", "--replay-old-offsets");
+  }
+
+  @Test
+  void partitionStateOfRelease4IsDecoded() {
+    byte[] stored = MessageCodec.encode(Arrays.asList(7, 0, 5, 6, 2, true, 9, null));
+
+    assertThat(MessageCodec.decode(stored, KafkaResumeState.Partition.class))
+        .isEqualTo(new KafkaResumeState.Partition(7, 0, 5, 6, 2, true, 9, null, 0, null));
   }
 
   /** A supervisor restarts the node, which must stop again. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.LogTruncation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -125,6 +126,9 @@ class StatedIntervalTest extends IngestFixture {
     }
     long lossMicros = nowMicros;
 
+    assertThatThrownBy(this::runNode).hasMessageContainingAll("truncated", "tie_order: timestamp");
+    assertThat(getCheckpoint().sinceMicros()).isGreaterThan(lossMicros);
+    generation.setTieOrder(TieOrder.TIMESTAMP);
     runNode();
 
     assertThat(generation.readValue("new0")).isEqualTo(4);
@@ -292,7 +296,9 @@ class StatedIntervalTest extends IngestFixture {
                     Integer.MAX_VALUE,
                     true,
                     large,
-                    new RejectionCounts(large, large, large, large))),
+                    new RejectionCounts(large, large, large, large),
+                    large,
+                    new LogTruncation(large, Integer.MAX_VALUE))),
             new KafkaResumeState.Interval(large, large, large, null, large),
             large,
             TieOrder.OFFSET,

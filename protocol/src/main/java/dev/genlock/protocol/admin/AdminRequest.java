@@ -672,6 +672,8 @@ public sealed interface AdminRequest<R> {
    *     present
    * @param startCause why the records before {@code completeSince} may be missing, for refusals
    * @param resumeState bytes that the writer's next session receives; null keeps the previous ones
+   * @param truncations by partition, or null. No writer of such a partition can state an earlier
+   *     start, because the lost records cannot be read again.
    */
   @SuppressWarnings("ArrayRecordComponent")
   record CheckpointWriter(
@@ -687,8 +689,40 @@ public sealed interface AdminRequest<R> {
       @Nullable Long sequence,
       @Nullable Instant completeSince,
       @Nullable String startCause,
-      byte @Nullable [] resumeState)
+      byte @Nullable [] resumeState,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, LogTruncation> truncations)
       implements Change, SourceWrite {
+    public CheckpointWriter(
+        String source,
+        int generation,
+        String writer,
+        long token,
+        Map<String, Long> positions,
+        @Nullable Instant watermark,
+        List<SkippedPositions> skipped,
+        long rejectedRecordCount,
+        @Nullable String lastRejection,
+        @Nullable Long sequence,
+        @Nullable Instant completeSince,
+        @Nullable String startCause,
+        byte @Nullable [] resumeState) {
+      this(
+          source,
+          generation,
+          writer,
+          token,
+          positions,
+          watermark,
+          skipped,
+          rejectedRecordCount,
+          lastRejection,
+          sequence,
+          completeSince,
+          startCause,
+          resumeState,
+          null);
+    }
+
     public CheckpointWriter(
         String source,
         int generation,

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param knownPartitions those that any session has checkpointed in the generations that this one
  *     updates
  * @param migratedPositions the greatest positions that releases before 0.4.0 had saved in them
+ * @param offsetOrderedPartitions those of them that were read under {@code tie_order: offset}
+ * @param truncations by partition
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record WriterReply(
@@ -24,9 +26,11 @@ public record WriterReply(
     @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] resumeState,
     @Nullable Instant completeSince,
     Map<String, Long> migratedPositions,
-    Set<String> knownPartitions) {
+    Set<String> knownPartitions,
+    Set<String> offsetOrderedPartitions,
+    Map<String, LogTruncation> truncations) {
   public WriterReply(
       long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
-    this(epoch, token, positions, watermark, null, null, Map.of(), Set.of());
+    this(epoch, token, positions, watermark, null, null, Map.of(), Set.of(), Set.of(), Map.of());
   }
 }

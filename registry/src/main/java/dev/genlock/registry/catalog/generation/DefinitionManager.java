@@ -143,6 +143,7 @@ public final class DefinitionManager {
       createProgress(editor, source);
     }
     if (!source.equals(editor.image.sources.find(source.id()))) {
+      TieOrderRules.spreadTieOrder(editor, source);
       if (existingId != null) {
         recordChangedSettings(editor.getSource(existingId), definition);
       }

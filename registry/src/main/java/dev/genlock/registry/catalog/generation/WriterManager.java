@@ -6,13 +6,16 @@ import static dev.genlock.core.error.GenlockException.limitExceeded;
 
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.LogTruncation;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.InputInterval;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.continuity.WriterState;
@@ -55,8 +58,7 @@ public final class WriterManager {
         Objects.requireNonNullElse(previous, WriterState.create(request.writer()))
             .withOpenedSession(input, editor.image.getNextEpoch(), editor.nowMicros);
     saveSession(editor, source.id(), writer, "open writer");
-    Set<String> knownPartitions = new TreeSet<>();
-    Map<String, Long> migratedPositions = new TreeMap<>();
+    KnownPartitions partitions = KnownPartitions.EMPTY;
     for (int fedId : editor.listFedIds(source)) {
       if (previous != null
           && InputInterval.UNSTARTED.equals(
@@ -64,11 +66,7 @@ public final class WriterManager {
         removeUndeliveredInput(editor, fedId, previous.input());
       }
       addInput(editor, fedId, input);
-      KnownPartitions partitions = editor.partitions.getOrDefault(fedId, KnownPartitions.EMPTY);
-      knownPartitions.addAll(partitions.names());
-      partitions
-          .migratedPositions()
-          .forEach((name, position) -> migratedPositions.merge(name, position, Math::max));
+      partitions = partitions.merge(getPartitions(editor, fedId));
     }
     WriterState.Checkpoint checkpoint = writer.checkpoint();
     return new WriterReply(
@@ -80,8 +78,48 @@ public final class WriterManager {
         writer.interval().isStarted()
             ? Timestamps.toInstant(writer.interval().sinceMicros())
             : null,
-        migratedPositions,
-        knownPartitions);
+        partitions.migratedPositions(),
+        partitions.names(),
+        partitions.offsetOrderedNames(),
+        partitions.truncations());
+  }
+
+  static KnownPartitions getPartitions(CatalogEditor editor, int sourceId) {
+    return editor.partitions.getOrDefault(sourceId, KnownPartitions.EMPTY);
+  }
+
+  /**
+   * Records the partitions of {@code request}, and returns {@code writer} with the loss of their
+   * latest truncation. A writer that has not noticed it lacks the truncated records too.
+   */
+  private static WriterState recordPartitions(
+      CatalogEditor editor,
+      SourceGeneration source,
+      WriterState writer,
+      AdminRequest.CheckpointWriter request) {
+    Set<String> names = request.positions().keySet();
+    Gap loss = writer.loss();
+    for (int fedId : editor.listFedIds(source)) {
+      KnownPartitions partitions =
+          getPartitions(editor, fedId)
+              .addCheckpoint(
+                  names,
+                  source.definition().resolveTieOrder() == TieOrder.OFFSET,
+                  Objects.requireNonNullElse(request.truncations(), Map.of()));
+      editor.partitions = editor.partitions.plus(fedId, partitions);
+      for (Map.Entry<String, LogTruncation> entry : partitions.truncations().entrySet()) {
+        long timeMicros = entry.getValue().timeMicros();
+        if (names.contains(entry.getKey()) && (loss == null || loss.endMicros() <= timeMicros)) {
+          loss =
+              new Gap(
+                  timeMicros,
+                  timeMicros + 1,
+                  "records of partition %s are lost, because the broker truncated its log"
+                      .formatted(formatValue(entry.getKey())));
+        }
+      }
+    }
+    return writer.withLoss(loss);
   }
 
   /**
@@ -123,7 +161,9 @@ public final class WriterManager {
       return;
     }
     long maxLagMicros = source.computeFedMaxLagMicros(editor.image.sources.getAll());
-    WriterState writer = previous.withCheckpoint(request, maxLagMicros, editor.nowMicros);
+    WriterState writer =
+        recordPartitions(editor, source, previous, request)
+            .withCheckpoint(request, maxLagMicros, editor.nowMicros);
     editor.putWriter(source.id(), writer);
     editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
     for (int fedId : editor.listFedIds(source)) {
@@ -134,9 +174,6 @@ public final class WriterManager {
       if (writer.interval().isStarted()) {
         addInterval(editor, fedId, writer);
       }
-      KnownPartitions partitions = editor.partitions.getOrDefault(fedId, KnownPartitions.EMPTY);
-      editor.partitions =
-          editor.partitions.plus(fedId, partitions.withNames(request.positions().keySet()));
     }
     InputInterval before = previous.interval();
     if (!Objects.equals(writer.loss(), previous.loss())
@@ -373,6 +410,12 @@ public final class WriterManager {
       CatalogEditor editor, WriterState writer, AdminRequest.CheckpointWriter request) {
     SourceManager.checkTime(editor, "watermark", request.watermark());
     SourceManager.checkTime(editor, "complete_since", request.completeSince());
+    if (request.truncations() != null) {
+      for (LogTruncation truncation : request.truncations().values()) {
+        SourceManager.checkTime(
+            editor, "truncations", Timestamps.toInstant(truncation.timeMicros()));
+      }
+    }
     Set<String> partitions = new HashSet<>(writer.getPositions().keySet());
     request
         .positions()

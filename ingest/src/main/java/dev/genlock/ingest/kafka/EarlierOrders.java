@@ -1,0 +1,116 @@
+package dev.genlock.ingest.kafka;
+
+import dev.genlock.core.definition.TieOrder;
+import dev.genlock.core.row.PartitionTags;
+import dev.genlock.core.row.RowPosition;
+import dev.genlock.ingest.kafka.RecordSource.Topic;
+import dev.genlock.protocol.admin.LogTruncation;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Compares records with the rows that were saved under another order: under {@code offset} before
+ * the tie order changed, or by a release before 0.4.0. Such a row has no tie value, so every record
+ * of its millisecond would replace it. A record that it superseded must therefore not be written.
+ */
+final class EarlierOrders {
+  private final TieOrder tieOrder;
+  private final Topic topic;
+  private final List<PartitionCursor> cursors;
+  private final boolean[] wasOffsetOrdered;
+  private final long[] legacyOffsets;
+
+  /** No row of an earlier release was created later, or the minimum if none needs a comparison. */
+  private final long maxLegacyMicros;
+
+  /** {@code topic} is the state at the start of the pass, after which {@code tieOrder} applies. */
+  EarlierOrders(
+      IngestContext context,
+      TieOrder tieOrder,
+      Topic topic,
+      List<PartitionCursor> cursors,
+      long firstStartMicros) {
+    this.tieOrder = tieOrder;
+    this.topic = topic;
+    this.cursors = cursors;
+    RowSink sink = context.sink();
+    Set<String> offsetOrdered = sink.getOffsetOrderedPartitions();
+    // A row does not name its topic.
+    boolean isOwnTopic = offsetOrdered.stream().noneMatch(topic::isOtherTopicsPartition);
+    wasOffsetOrdered = new boolean[cursors.size()];
+    legacyOffsets = new long[cursors.size()];
+    for (int partition = 0; partition < cursors.size(); partition++) {
+      String name = KafkaResumeState.formatPartitionName(topic.id(), partition);
+      wasOffsetOrdered[partition] =
+          tieOrder != TieOrder.OFFSET && isOwnTopic && offsetOrdered.contains(name);
+      if (!context.settings().overrides().replaysOldOffsets()) {
+        legacyOffsets[partition] = sink.getLegacyPositions().getOrDefault(name, 0L);
+      }
+    }
+    maxLegacyMicros =
+        tieOrder == TieOrder.CREATED_TIME && !sink.getLegacyPositions().isEmpty()
+            ? firstStartMicros
+            : Long.MIN_VALUE;
+  }
+
+  /** Returns false if {@link #isSuperseded} is false for every stored row. */
+  boolean mayBeSuperseded(PositionedRecord record) {
+    int partition = record.partition();
+    return (wasOffsetOrdered[partition]
+            && record.offset() < topic.ranges().get(partition).endOffset())
+        || isLegacyRecord(record)
+        || (maxLegacyMicros != Long.MIN_VALUE
+            && record.row().getEventMicros() <= RecordClock.computeMaxTimeMicros(maxLegacyMicros));
+  }
+
+  /** Returns whether {@code stored} superseded {@code record} under the order of its own time. */
+  boolean isSuperseded(PositionedRecord record, RowPosition stored) {
+    boolean isTied = Math.floorDiv(stored.orderMicros(), 1000) == record.getOrderMillis();
+    if (stored.hasStreamOrigin()) {
+      return isTied
+          && tieOrder != TieOrder.OFFSET
+          && hasComparableOffset(record, stored)
+          && stored.recordOffset() > record.offset();
+    }
+    // The earlier releases created a row at its stated time, or else at its record's timestamp.
+    long createdMicros =
+        record.row().hasCreatedTime()
+            ? record.row().getCreatedMicros()
+            : record.timestampMillis() * 1000;
+    if (isLegacyRecord(record)) {
+      // They gave a record without a value the event time of the row that it deleted.
+      return (isTied || record.row().isDatedByTimestamp())
+          && stored.createdMicros() >= createdMicros;
+    }
+    return isTied
+        && stored.createdMicros() > createdMicros
+        && stored.createdMicros() <= maxLegacyMicros;
+  }
+
+  /**
+   * Returns whether {@code stored}, of stream origin, was saved under offsets from the log of
+   * {@code record}.
+   */
+  boolean hasComparableOffset(PositionedRecord record, RowPosition stored) {
+    int partition = record.partition();
+    if (mayHaveReusedOffset(record) || stored.tieValue() != 0) {
+      return false;
+    }
+    // A topic of one partition gives its rows no tag.
+    return (tieOrder == TieOrder.OFFSET || wasOffsetOrdered[partition])
+        && (stored.partitionTag() == PartitionTags.NONE
+            ? partition == 0
+            : stored.partitionTag() == PartitionTags.encodePartition(partition));
+  }
+
+  private boolean mayHaveReusedOffset(PositionedRecord record) {
+    LogTruncation truncation = cursors.get(record.partition()).getTruncation();
+    return truncation != null
+        && (truncation.leaderEpoch() == RecordSource.UNKNOWN_EPOCH
+            || record.leaderEpoch() > truncation.leaderEpoch());
+  }
+
+  private boolean isLegacyRecord(PositionedRecord record) {
+    return record.offset() < legacyOffsets[record.partition()] && !mayHaveReusedOffset(record);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.TieOrder;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
+import dev.genlock.protocol.admin.AdminRequest.OpenWriter;
+import dev.genlock.protocol.admin.LogTruncation;
+import dev.genlock.protocol.admin.WriterReply;
+import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.registry.catalog.continuity.KnownPartitions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Tests the facts that the registry keeps, so that all Kafka writers of a source agree on an order.
+ */
+class KafkaOrderTest extends ContinuityFixture {
+  private static final String SETTINGS = "initial_load: none, max_lag: 10m";
+  private static final String TIMESTAMP = SETTINGS + ", tie_order: timestamp";
+
+  @Test
+  void tieOrderChangesInEveryGeneration() {
+    apply(formatSource(SETTINGS + ", revision: first"));
+    apply(formatSource(SETTINGS));
+    apply(formatSource(SETTINGS, "added"));
+
+    apply(formatSource(TIMESTAMP, "added"));
+
+    assertThat(List.of(1, 2, 3))
+        .allMatch(number -> findSource(number).definition().tieOrder() == TieOrder.TIMESTAMP);
+  }
+
+  @Test
+  void feederFollowsTheGenerationThatItFeeds() {
+    apply(formatSource(SETTINGS));
+    apply(formatSource(SETTINGS, "added"));
+
+    apply(formatSource(SETTINGS + ", tie_order: created_time"));
+
+    assertThat(findSource(2).definition().tieOrder()).isEqualTo(TieOrder.CREATED_TIME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", tie_order: offset", ", tie_order: created_time"})
+  void tieOrderCanOnlyLeaveOffsetOnceRecordsAreSaved(String line) {
+    apply(formatSource(TIMESTAMP));
+    saveKafkaCheckpoint("kafka", 0, Map.of());
+    apply(formatSource(SETTINGS + line));
+    apply(formatSource(TIMESTAMP));
+    saveKafkaCheckpoint("kafka", 1, Map.of());
+
+    assertRefused(CONFLICT, createApply(formatSource(SETTINGS + line)))
+        .contains("tie_order: timestamp", "new revision");
+    assertRefused(CONFLICT, createApply(formatSource(SETTINGS + line, "added")));
+    apply(formatSource(SETTINGS + line + ", revision: second"));
+
+    assertThat(findSource(1).definition().tieOrder()).isEqualTo(TieOrder.TIMESTAMP);
+  }
+
+  @Test
+  void truncationStaysAGapUnderEveryWriter() {
+    deploy("10m", "2h");
+    saveKafkaCheckpoint("kafka", 5, Map.of());
+    advanceTime(MINUTE);
+    LogTruncation truncation = new LogTruncation(Timestamps.toMicros(getNow()), 3);
+    saveKafkaCheckpoint("kafka", 0, Map.of(PARTITION, truncation));
+    advanceTime(MINUTE);
+
+    WriterReply second = saveKafkaCheckpoint("second", 2, Map.of());
+
+    assertThat(second.truncations()).isEqualTo(Map.of(PARTITION, truncation));
+    assertThat(second.offsetOrderedPartitions()).containsExactly(PARTITION);
+    assertNotMaintained("truncated its log");
+  }
+
+  @Test
+  void partitionsOfRelease4MayHaveBeenReadUnderOffsets() {
+    byte[] stored =
+        MessageCodec.encode(Map.of("names", List.of(PARTITION), "migratedPositions", Map.of()));
+
+    KnownPartitions partitions = MessageCodec.decode(stored, KnownPartitions.class);
+
+    assertThat(partitions.offsetOrderedNames()).containsExactly(PARTITION);
+    assertThat(partitions.truncations()).isEmpty();
+  }
+
+  /** Opens a session that states the whole topic. Returns the reply to the opening. */
+  private WriterReply saveKafkaCheckpoint(
+      String writer, long position, Map<String, LogTruncation> truncations) {
+    WriterReply opened = call(new OpenWriter("stats", 1, writer, "topic"));
+    call(
+        new CheckpointWriter(
+            "stats",
+            1,
+            writer,
+            opened.token(),
+            Map.of(PARTITION, position),
+            null,
+            List.of(),
+            0,
+            null,
+            null,
+            BEGINNING,
+            null,
+            new byte[1],
+            truncations));
+    return opened;
+  }
+}
