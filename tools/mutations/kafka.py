@@ -47,15 +47,15 @@ MUTATIONS = [
     create_mutation(
         "unacknowledged-delete",
         "BlockPipeline",
-        "block.rowsAfterPendingRecord.add(suspect);",
-        "",
+        "    finishWrites();\n    if (deferredRecords.isEmpty()) {",
+        "    if (deferredRecords.isEmpty()) {\n      finishWrites();",
         "RecordOrderTest",
     ),
     create_mutation(
         "replay-of-old-offsets",
         "StartPlanner",
-        "refuseOldOffset(topic, partition, offset);",
-        "",
+        "refuseOldOffset(topic, partition, offset);\n      partitions",
+        "partitions",
         "RecordOrderTest",
     ),
     create_mutation(
