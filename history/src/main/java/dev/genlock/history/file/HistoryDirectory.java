@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class HistoryDirectory {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final Pattern INDEX_NAME = Pattern.compile("\\d{16}");
 
   /** The index of a running node is newer than this. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param writerId random for each process
  * @param timeMicros the cluster time at which the node last saw the sources
  * @param lastShardId the highest shard id that the node has seen
+ * @param lastKeyspaceId the highest keyspace id that the node has seen; 0 in release 0.4.0
  * @param lastId the highest id of a stream or segment
  * @param purgedErasureEpoch the newest erasure of which no file holds a row
  * @param logPositions by store node, the position up to which its logged reads are saved
@@ -26,6 +27,7 @@ public record HistoryIndex(
     String writerId,
     long timeMicros,
     int lastShardId,
+    int lastKeyspaceId,
     int lastId,
     long purgedErasureEpoch,
     List<Source> sources,
@@ -39,6 +41,7 @@ public record HistoryIndex(
    *
    * @param startMicros a time shortly before its creation, or that at which the history began
    * @param endMicros a time shortly before its retirement, or {@code Long.MAX_VALUE}
+   * @param readableSinceMicros as in {@code SourceGeneration}; 0 in release 0.4.0
    * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention;
    *     null if the retention was never lengthened
    */
@@ -50,6 +53,7 @@ public record HistoryIndex(
       SourceDefinition definition,
       long startMicros,
       long endMicros,
+      long readableSinceMicros,
       @Nullable Long expiredBeforeMicros)
       implements HistoryIndexSourceBuilder.With {
     /** Returns the event time before which rows may have expired, or {@code Long.MIN_VALUE}. */
@@ -58,6 +62,11 @@ public record HistoryIndex(
       return expiredBeforeMicros == null
           ? floorMicros
           : Math.max(floorMicros, Math.min(expiredBeforeMicros, timeMicros));
+    }
+
+    /** Before that, its table may be empty or partly loaded, and reads of it are refused. */
+    public boolean wasReadable(long timeMicros) {
+      return timeMicros >= readableSinceMicros && timeMicros <= endMicros;
     }
 
     public GenerationName getName() {

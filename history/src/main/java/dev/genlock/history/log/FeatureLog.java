@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Reads the logged reads of one deployment, as of one index. Not thread-safe. */
 public final class FeatureLog {
@@ -111,17 +109,17 @@ public final class FeatureLog {
   }
 
   /**
-   * Returns the reads of a period, or evenly spaced ones whose blocks have at most {@code
-   * maxBytes}.
+   * Returns the reads of a period, or evenly spaced ones that take about {@code maxHeapBytes} once
+   * they are decoded and checked.
    */
-  public Sample readSample(long minMicros, long maxMicros, long maxBytes) throws IOException {
+  public Sample readSample(long minMicros, long maxMicros, long maxHeapBytes) throws IOException {
     List<TableFile> files =
         index.listFiles(table).stream()
             .filter(file -> file.maxMicros() >= minMicros && file.minMicros() <= maxMicros)
             .toList();
     int fileStride =
         (int) (files.stream().mapToLong(TableFile::byteCount).sum() / MAX_SAMPLED_FILE_BYTES + 1);
-    Sampler sampler = new Sampler(maxBytes);
+    ReadSampler sampler = new ReadSampler(maxHeapBytes);
     for (int fileIndex = files.size() - 1; fileIndex >= 0; fileIndex -= fileStride) {
       directory.readBlocks(
           table,
@@ -133,40 +131,11 @@ public final class FeatureLog {
           });
     }
     return new Sample(
-        sampler.blocks.stream()
+        sampler.listBlocks().stream()
             .sorted(Comparator.comparingLong(Block::timeMicros))
             .map(this::resolveBlock)
             .toList(),
-        1.0 / fileStride / sampler.stride);
-  }
-
-  /** Keeps every {@code stride}th block, and doubles the stride whenever they exceed a size. */
-  private static final class Sampler {
-    private final long maxBytes;
-    private List<Block> blocks = new ArrayList<>();
-    private long byteCount;
-    private long blockCount;
-    private long stride = 1;
-
-    Sampler(long maxBytes) {
-      this.maxBytes = maxBytes;
-    }
-
-    void addBlock(Block block) {
-      if (blockCount++ % stride == 0) {
-        blocks.add(block);
-        byteCount += block.bytes().length;
-      }
-      if (byteCount > maxBytes && blocks.size() > 1) {
-        blocks =
-            IntStream.range(0, blocks.size())
-                .filter(index -> index % 2 == 0)
-                .mapToObj(blocks::get)
-                .collect(Collectors.toCollection(ArrayList::new));
-        byteCount = blocks.stream().mapToLong(kept -> kept.bytes().length).sum();
-        stride *= 2;
-      }
-    }
+        1.0 / fileStride / sampler.getStride());
   }
 
   private ServedRead resolveBlock(Block block) {

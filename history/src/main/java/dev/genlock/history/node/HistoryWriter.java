@@ -53,6 +53,7 @@ final class HistoryWriter {
   private List<String> liveNodeIds = List.of();
   private long timeMicros;
   private int lastShardId;
+  private int lastKeyspaceId;
   private int lastId;
 
   // Guarded by flushLock, which is taken first.
@@ -88,6 +89,7 @@ final class HistoryWriter {
     sources = published.sources();
     timeMicros = published.timeMicros();
     lastShardId = published.lastShardId();
+    lastKeyspaceId = published.lastKeyspaceId();
     lastId = published.lastId();
     purgedErasureEpoch = published.purgedErasureEpoch();
     published.streams().forEach(stream -> streams.put(stream.id(), stream));
@@ -111,6 +113,7 @@ final class HistoryWriter {
                     clusterId,
                     "",
                     timeMicros,
+                    0,
                     0,
                     0,
                     0,
@@ -152,11 +155,13 @@ final class HistoryWriter {
       List<Source> newSources,
       long newTimeMicros,
       int newLastShardId,
+      int newLastKeyspaceId,
       List<String> newLiveNodeIds) {
     sources = newSources;
     liveNodeIds = newLiveNodeIds;
     timeMicros = newTimeMicros;
     lastShardId = newLastShardId;
+    lastKeyspaceId = newLastKeyspaceId;
     notifyAll();
   }
 
@@ -244,6 +249,7 @@ final class HistoryWriter {
         writerId,
         timeMicros,
         lastShardId,
+        lastKeyspaceId,
         lastId,
         0,
         sources,

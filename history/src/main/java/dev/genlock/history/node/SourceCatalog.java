@@ -29,18 +29,22 @@ final class SourceCatalog {
   private ClientReply.SourceLayout layout =
       new ClientReply.SourceLayout(List.of(), List.of(), 0, 0, List.of(), List.of());
   private final Set<Integer> initialShardIds = new HashSet<>();
-  private final Set<Integer> knownKeyspaceIds = new HashSet<>();
   private long epoch = -1;
   private long timeMicros;
   private int lastShardId;
+  private int lastKeyspaceId;
 
   SourceCatalog(HistoryWriter writer) {
     this.writer = writer;
     HistoryIndex index = writer.getPublishedIndex();
     index.sources().forEach(source -> sources.put(source.id(), source));
-    index.sources().forEach(source -> knownKeyspaceIds.add(source.keyspaceId()));
     timeMicros = index.timeMicros();
     lastShardId = index.lastShardId();
+    // An index of release 0.4.0 names its keyspaces only in its streams.
+    lastKeyspaceId =
+        index.streams().stream()
+            .mapToInt(stream -> stream.keys().keyspaceId())
+            .reduce(index.lastKeyspaceId(), Math::max);
   }
 
   synchronized long getEpoch() {
@@ -87,7 +91,8 @@ final class SourceCatalog {
     }
     epoch = reply.epoch();
     timeMicros = Math.max(timeMicros, reply.timeMicros());
-    writer.updateSources(List.copyOf(sources.values()), timeMicros, lastShardId, layout.nodeIds());
+    writer.updateSources(
+        List.copyOf(sources.values()), timeMicros, lastShardId, lastKeyspaceId, layout.nodeIds());
     if (writer.hasSpace()) {
       recordWatermarks(reply.watermarks());
     }
@@ -112,6 +117,7 @@ final class SourceCatalog {
               source.definition(),
               known == null ? timeMicros : known.startMicros(),
               Long.MAX_VALUE,
+              source.readableSinceMicros(),
               source.expiredBeforeMicros()));
     }
     sources = updated;
@@ -131,14 +137,15 @@ final class SourceCatalog {
     for (Keyspace keyspace : layout.keyspaces()) {
       boolean isSwitched =
           keyspace.reshard() != null && keyspace.reshard().phase() == Reshard.Phase.SWITCHED;
-      if (!knownKeyspaceIds.contains(keyspace.id())
+      if (keyspace.id() > lastKeyspaceId
           && !isSwitched
           && Collections.max(keyspace.shardIds()) < firstMissingId
           && Collections.min(keyspace.shardIds()) > lastShardId) {
         initialShardIds.addAll(keyspace.shardIds());
       }
-      knownKeyspaceIds.add(keyspace.id());
     }
+    lastKeyspaceId =
+        layout.keyspaces().stream().mapToInt(Keyspace::id).reduce(lastKeyspaceId, Math::max);
     lastShardId = shardIds.stream().reduce(lastShardId, Math::max);
   }
 

@@ -6,7 +6,6 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.Segment;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -176,30 +175,46 @@ public final class KeyTimeline {
     return changeTimes.subSet(mayBeInProgress ? lastMicros : minMicros, true, maxMicros, true);
   }
 
+  /**
+   * Returns the rows that were served at a time, or null if the history has no evidence of them.
+   */
   private @Nullable SpanRows findRows(long timeMicros) {
     int index = findSpanIndex(timeMicros);
     SpanRows rows = getRows(index);
-    if (rows == null || timeMicros <= rows.span.endMicros()) {
-      return rows;
-    }
-    SpanRows next = getRows(index + 1);
-    if (next == null
-        || !rows.span.isContinuedBy(next.span)
-        || !next.isKnown(next.span.getStartMicros())) {
+    if (rows == null || !query.source().wasReadable(timeMicros)) {
       return null;
     }
-    Map<ByteBuffer, ByteBuffer> before = rows.collectRows(timeMicros);
+    if (timeMicros <= rows.span.endMicros()) {
+      return mayLackExpiredRows(rows, rows.span, timeMicros) ? null : rows;
+    }
+    SpanRows next = getRows(index + 1);
     // Any other row that was served in between would have been found, unless it has expired since.
+    return next != null
+            && rows.span.isContinuedBy(next.span)
+            && next.isKnown(next.span.getStartMicros())
+            && !mayLackExpiredRows(rows, next.span, timeMicros)
+            && rows.collectRows(timeMicros).equals(next.collectRows(Long.MIN_VALUE))
+        ? rows
+        : null;
+  }
+
+  /**
+   * Returns whether a row that had an effect at {@code timeMicros} may be missing from {@code
+   * rows}, because it expired before the scan of {@code scanned} reached it.
+   */
+  private boolean mayLackExpiredRows(SpanRows rows, Span scanned, long timeMicros) {
+    long scanEndMicros = scanned.segment().scanEndMicros();
+    if (timeMicros >= scanEndMicros) {
+      return false;
+    }
     long removedBeforeMicros =
-        query
-            .source()
-            .computeExpiredBeforeMicros(
-                next.span.segment().scanEndMicros() - LeaseTimes.FENCE_NANOS / 1000);
-    boolean mayHaveExpired =
-        removedBeforeMicros != Long.MIN_VALUE
+        query.source().computeExpiredBeforeMicros(scanEndMicros - LeaseTimes.FENCE_NANOS / 1000);
+    return query.hasEvents()
+        ? removedBeforeMicros != Long.MIN_VALUE
             && timeMicros - removedBeforeMicros < query.lookbackMicros()
-            && (query.hasEvents() || before.isEmpty());
-    return !mayHaveExpired && before.equals(next.collectRows(Long.MIN_VALUE)) ? rows : null;
+        : rows.findVersion(timeMicros) == null
+            && removedBeforeMicros
+                > query.source().definition().computeRetentionFloorMicros(timeMicros);
   }
 
   private @Nullable SpanRows getRows(int spanIndex) {

@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  * files. The heap holds only the rows that the lookups need.
  */
 public final class SourceTimeline {
+  /** A {@link KeyTimeline} with one span and no rows, and its entry in {@link #keys}. */
+  private static final int HEAP_BYTES_PER_KEY = 400;
+
+  private static final int HEAP_BYTES_PER_LOOKUP = 24;
+
   private final HistoryDirectory directory;
   private final HistoryIndex index;
   private final Query query;
@@ -47,10 +52,11 @@ public final class SourceTimeline {
   private long heapBytes;
 
   /**
-   * @param lookbackMicros an age at which no row or event has an effect, or {@code Long.MAX_VALUE}
+   * @param lookbackMicros an age at which no event has an effect, or {@code Long.MAX_VALUE}
    * @param marginMicros how far from the time of a lookup its key is asked too
+   * @param maxHeapBytes for the lookups and their rows together
    */
-  public record Query(Source source, long lookbackMicros, long marginMicros) {
+  public record Query(Source source, long lookbackMicros, long marginMicros, long maxHeapBytes) {
     boolean hasEvents() {
       return source.definition().isEventSource();
     }
@@ -85,8 +91,14 @@ public final class SourceTimeline {
 
   /** Adds a lookup. The result answers after {@link #readRows}. */
   public KeyTimeline addLookup(byte[] key, long timeMicros) {
+    addHeapBytes(HEAP_BYTES_PER_LOOKUP);
     KeyTimeline timeline =
-        keys.computeIfAbsent(ByteBuffer.wrap(key), _ -> new KeyTimeline(query, listSpans(key)));
+        keys.computeIfAbsent(
+            ByteBuffer.wrap(key),
+            _ -> {
+              addHeapBytes(HEAP_BYTES_PER_KEY + key.length);
+              return new KeyTimeline(query, listSpans(key));
+            });
     timeline.addTime(timeMicros);
     minMicros = Math.min(minMicros, timeMicros - query.marginMicros);
     maxMicros = Math.max(maxMicros, timeMicros + query.marginMicros);
@@ -130,17 +142,21 @@ public final class SourceTimeline {
       int length = EventKey.getEntityKeyLength(bytes, row.getKeyOffset(), row.getKeyLength());
       KeyTimeline key = keys.get(ByteBuffer.wrap(bytes, row.getKeyOffset(), length));
       if (key != null) {
-        heapBytes +=
+        addHeapBytes(
             key.addRow(
                 block,
                 row,
-                Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getKeyOffset() + length));
+                Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getKeyOffset() + length)));
       }
     }
-    if (heapBytes > Runtime.getRuntime().maxMemory() / 2) {
+  }
+
+  private void addHeapBytes(long byteCount) {
+    heapBytes += byteCount;
+    if (heapBytes > query.maxHeapBytes) {
       throw limitExceeded(
-          "the needed rows of %s exceed %d MiB, which is half the heap; use a shorter period, or set GENLOCK_JAVA_OPTS=-Xmx<size>"
-              .formatted(query.source.getName(), heapBytes >> 20));
+          "the needed keys and rows of %s exceed their %d MiB of the heap; use a shorter period, or set GENLOCK_JAVA_OPTS=-Xmx<size>"
+              .formatted(query.source.getName(), query.maxHeapBytes >> 20));
     }
   }
 

@@ -71,7 +71,7 @@ class HistoryWriterTest {
   @ValueSource(booleans = {false, true})
   void waitForLoggedReadsEndsWhenTheLastNodeCatchesUpOrFails(boolean fails) throws Exception {
     HistoryWriter writer = openWriter();
-    writer.updateSources(List.of(), 0, 0, List.of("first", "second"));
+    writer.updateSources(List.of(), 0, 0, 0, List.of("first", "second"));
     writer.appendLog(Map.of(), "first", 10);
     FutureTask<Boolean> wait =
         new FutureTask<>(
@@ -84,7 +84,7 @@ class HistoryWriterTest {
         .isInstanceOf(TimeoutException.class);
 
     if (fails) {
-      writer.updateSources(List.of(), 0, 0, List.of("first"));
+      writer.updateSources(List.of(), 0, 0, 0, List.of("first"));
     } else {
       writer.appendLog(Map.of(), "second", 10);
     }

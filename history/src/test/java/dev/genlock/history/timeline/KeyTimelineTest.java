@@ -16,6 +16,7 @@ import dev.genlock.core.row.RowWriter;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.Segment;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class KeyTimelineTest {
   private static final long UNKNOWN = -1;
   private static final long ABSENT = 0;
   private static final List<Long> TIMES = List.of(99L, 149L, 150L, 250L, 310L, 399L, 400L);
-  private static final SourceDefinition SOURCE =
+  static final SourceDefinition SOURCE =
       new SourceDefinition(
           "stats",
           List.of(new EntityDefinition("item", "id", ValueType.INT64)),
@@ -72,6 +73,31 @@ class KeyTimelineTest {
   }
 
   @Test
+  void nothingIsKnownBeforeTheSourceWasReadable() {
+    KeyTimeline timeline =
+        createTimeline(
+            createSource(SOURCE).withReadableSinceMicros(150),
+            new Segment(2, 2, 300, 1, 350),
+            0,
+            createCommit(1, 150, 10));
+
+    assertThat(timeline.findRow(149)).isSameAs(KeyTimeline.UNKNOWN_ROW);
+    assertThat(RowHeader.getEventTimeMicros(timeline.findRow(150), 0)).isEqualTo(10);
+  }
+
+  @Test
+  void aLateScanProvesNoAbsenceUnderARetention() {
+    HistoryIndex.Source expiring = createSource(SOURCE.withRetention(Duration.ofDays(1)));
+    Segment lateScan = new Segment(2, 2, 300, 2, 60_000_000);
+
+    assertThat(createTimeline(expiring, lateScan, 0).findRow(310))
+        .isSameAs(KeyTimeline.UNKNOWN_ROW);
+    assertThat(createTimeline(expiring, lateScan, 0, createScan(2, 10)).findRow(310)).isNotEmpty();
+    assertThat(createTimeline(expiring, new Segment(2, 2, 300, 2, 350), 0).findRow(310)).isNull();
+    assertThat(createTimeline(createSource(SOURCE), lateScan, 0).findRow(310)).isNull();
+  }
+
+  @Test
   void aCommitIsInProgressForAtMostAMinute() {
     KeyTimeline timeline = createTimeline(null, 1, 0, createCommit(2, 399, 20));
     assertThat(timeline.listChangeTimes(59_000_000, 59_000_001)).hasSize(1);
@@ -101,15 +127,28 @@ class KeyTimelineTest {
       int secondVersionId,
       long secondRecoveryEpoch,
       Block... blocks) {
+    return createTimeline(
+        createSource(SOURCE).withExpiredBeforeMicros(expiredBeforeMicros),
+        new Segment(2, 2, 300, secondVersionId, 350),
+        secondRecoveryEpoch,
+        blocks);
+  }
+
+  static HistoryIndex.Source createSource(SourceDefinition definition) {
+    return new HistoryIndex.Source(1, 1, 1, definition, 0, Long.MAX_VALUE, 0, null);
+  }
+
+  private static KeyTimeline createTimeline(
+      HistoryIndex.Source source,
+      Segment secondSegment,
+      long secondRecoveryEpoch,
+      Block... blocks) {
     KeyTimeline timeline =
         new KeyTimeline(
-            new SourceTimeline.Query(
-                new HistoryIndex.Source(1, 1, 1, SOURCE, 0, Long.MAX_VALUE, expiredBeforeMicros),
-                Long.MAX_VALUE,
-                0),
+            new SourceTimeline.Query(source, Long.MAX_VALUE, 0, Long.MAX_VALUE),
             List.of(
                 new Span(new Segment(1, 1, 100, 1, 100), 199, 0),
-                new Span(new Segment(2, 2, 300, secondVersionId, 350), 399, secondRecoveryEpoch)));
+                new Span(secondSegment, 399, secondRecoveryEpoch)));
     TIMES.forEach(timeline::addTime);
     timeline.prepareSpans();
     for (Block block : blocks) {

@@ -149,12 +149,17 @@ public final class ChangeReader {
   private ClientReply.Changes describeEnd(
       boolean isContinuous, List<ClientReply.Commit> commits, boolean needsVersionIds) {
     ShardLog log = replica.getLog();
-    long timeMicros = context.session.getClusterTimeMicros();
+    long nowMicros = context.session.getClusterTimeMicros();
+    long timeMicros = nowMicros + getDelayMicros();
     for (LogEntry entry : log.getEntriesAfter(log.getCommitIndex())) {
       // An entry that only establishes a term has no time.
       if (entry.getTimeMicros() > 0) {
-        timeMicros = Math.min(timeMicros, entry.getTimeMicros() - 1);
+        timeMicros = Math.min(timeMicros, entry.getTimeMicros() + getDelayMicros() - 1);
       }
+    }
+    if (replica.isCurrentPrimary()) {
+      // No read has returned a pending entry yet, however long ago it was created.
+      timeMicros = Math.max(timeMicros, nowMicros);
     }
     Map<Integer, Integer> versionIds = new TreeMap<>();
     if (needsVersionIds) {
@@ -169,7 +174,7 @@ public final class ChangeReader {
         replica.getRoster().forcedRecoveryEpoch(),
         isContinuous,
         true,
-        timeMicros + getDelayMicros(),
+        timeMicros,
         commits,
         versionIds);
   }

@@ -16,6 +16,7 @@ import dev.genlock.transform.TransformEvaluator;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -41,7 +42,14 @@ final class AggregateJoin {
     aggregates = features.stream().mapToObj(view::getAggregate).toList();
   }
 
-  /** Returns an age that no included event reaches, or {@code Long.MAX_VALUE}. */
+  /**
+   * Returns an age that no included event of any of {@code joins} reaches, or {@code
+   * Long.MAX_VALUE}.
+   */
+  static long computeLookbackMicros(Collection<AggregateJoin> joins) {
+    return joins.stream().mapToLong(AggregateJoin::getLookbackMicros).max().orElse(0);
+  }
+
   long getLookbackMicros() {
     long lookbackMicros = 0;
     for (Aggregate aggregate : aggregates) {

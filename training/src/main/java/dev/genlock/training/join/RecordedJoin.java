@@ -1,6 +1,5 @@
 package dev.genlock.training.join;
 
-import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
@@ -10,6 +9,7 @@ import dev.genlock.core.row.EventKey;
 import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.timeline.EqualSources;
 import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.history.timeline.RowVersion;
 import dev.genlock.history.timeline.SourceTimeline;
@@ -17,11 +17,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -31,11 +33,12 @@ import org.jspecify.annotations.Nullable;
 /** Joins lookups to what one source served at their times, according to a history node's files. */
 final class RecordedJoin {
   private final SourceDefinition source;
-  private final SourceTimeline timeline;
+  private final Map<Source, SourceTimeline> timelinesBySource = new IdentityHashMap<>();
+  private final SourceTimeline[] timelines;
   private final KeyTimeline[] keys;
   private final IntToLongFunction getTimeMicros;
 
-  /** {@code lookbackMicros} is an age at which no row or event has an effect. */
+  /** {@code lookbackMicros} is an age at which no event has an effect. */
   RecordedJoin(
       HistoryDirectory directory,
       SourceUse use,
@@ -48,42 +51,43 @@ final class RecordedJoin {
     this.getTimeMicros = getTimeMicros;
     long lastMicros =
         IntStream.range(0, lookupCount).mapToLong(getTimeMicros).max().orElse(Long.MIN_VALUE);
-    int number = use.name().number();
+    Function<HistoryIndex, EqualSources> findSources =
+        next -> new EqualSources(next.sources(), source, use.name().number());
     HistoryIndex index =
         directory.awaitIndex(
             lastMicros,
             next -> {
-              Source recorded = findSource(next, source, number);
+              Source recorded = findSources.apply(next).findSource(lastMicros);
               return recorded == null ? next.timeMicros() : next.computeRecordedMicros(recorded);
             });
-    Source recorded = findSource(index, source, number);
-    if (recorded == null) {
+    EqualSources sources = findSources.apply(index);
+    if (sources.findSource(lastMicros) == null) {
       throw new GenlockException(
           ErrorCode.NOT_FOUND,
           "the history in %s has no source with the definition of %s; give its files as --source"
               .formatted(directory, use.name()));
     }
-    timeline =
-        new SourceTimeline(directory, index, new SourceTimeline.Query(recorded, lookbackMicros, 0));
+    long maxHeapBytes = Runtime.getRuntime().maxMemory() / 2;
+    timelines = new SourceTimeline[lookupCount];
     keys = new KeyTimeline[lookupCount];
-    Arrays.setAll(
-        keys,
-        lookup -> timeline.addLookup(getKey.apply(lookup), getTimeMicros.applyAsLong(lookup)));
-    timeline.readRows();
-  }
-
-  /** A manifest from another cluster may have another {@code number} for the same definition. */
-  static @Nullable Source findSource(HistoryIndex index, SourceDefinition definition, int number) {
-    String fingerprint = Fingerprints.compute(definition);
-    return index.sources().stream()
-        .filter(
-            source ->
-                source.definition().name().equals(definition.name())
-                    && Fingerprints.compute(source.definition()).equals(fingerprint))
-        .max(
-            Comparator.comparing((Source source) -> source.number() == number)
-                .thenComparingInt(Source::number))
-        .orElse(null);
+    for (int lookup = 0; lookup < lookupCount; lookup++) {
+      long timeMicros = getTimeMicros.applyAsLong(lookup);
+      Source recorded = Objects.requireNonNull(sources.findSource(timeMicros));
+      SourceTimeline timeline = timelinesBySource.get(recorded);
+      if (timeline == null) {
+        timeline =
+            new SourceTimeline(
+                directory,
+                index,
+                new SourceTimeline.Query(recorded, lookbackMicros, 0, maxHeapBytes));
+        timelinesBySource.put(recorded, timeline);
+      }
+      timelines[lookup] = timeline;
+      keys[lookup] = timeline.addLookup(getKey.apply(lookup), timeMicros);
+    }
+    for (SourceTimeline timeline : timelinesBySource.values()) {
+      timeline.readRows();
+    }
   }
 
   static GenlockException createReadError(Object location, IOException cause) {
@@ -92,7 +96,7 @@ final class RecordedJoin {
   }
 
   long getRowCount() {
-    return timeline.getRowCount();
+    return timelinesBySource.values().stream().mapToLong(SourceTimeline::getRowCount).sum();
   }
 
   List<byte @Nullable []> findRows(int firstLookup, int rowCount) {
@@ -126,7 +130,7 @@ final class RecordedJoin {
                 Watermark watermark =
                     events == null
                         ? null
-                        : timeline.findWatermark(
+                        : timelines[lookup].findWatermark(
                             events.segment().versionId(), timeMicros, maxStalenessMicros);
                 if (events == null || watermark == null) {
                   continue;

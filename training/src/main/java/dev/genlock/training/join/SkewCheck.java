@@ -14,7 +14,6 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.RequestFieldCodec;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
-import dev.genlock.core.row.Staleness;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.file.HistoryIndex;
@@ -22,6 +21,7 @@ import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.log.FeatureLog;
 import dev.genlock.history.log.ServedRead;
 import dev.genlock.history.log.ServedView;
+import dev.genlock.history.timeline.EqualSources;
 import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.history.timeline.RowVersion;
 import dev.genlock.history.timeline.SourceTimeline;
@@ -34,11 +34,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -61,6 +61,9 @@ public final class SkewCheck {
   private static final long CLOCK_ERROR_MICROS = 100_000;
 
   private static final int MAX_LISTED_COUNT = 20;
+
+  /** The check shares the heap with a history node. */
+  private static final long MAX_TIMELINE_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** A vector has the greatest outcome of its rows. */
   private enum Outcome {
@@ -118,16 +121,8 @@ public final class SkewCheck {
         }
       }
     }
-    Map<Optional<Source>, List<ServedView>> viewsBySource =
-        itemsByView.keySet().stream().collect(Collectors.groupingBy(this::findSource));
-    for (Map.Entry<Optional<Source>, List<ServedView>> entry : viewsBySource.entrySet()) {
-      List<Item> items =
-          entry.getValue().stream().map(itemsByView::get).flatMap(List::stream).toList();
-      if (entry.getKey().isPresent()) {
-        checkSource(entry.getKey().get(), items);
-      } else {
-        items.forEach(item -> recordOutcome(item, Outcome.UNCHECKED));
-      }
+    for (Map.Entry<Source, List<Item>> entry : groupBySource(itemsByView).entrySet()) {
+      checkSource(entry.getKey(), entry.getValue());
     }
     ToLongFunction<Outcome> count =
         outcome -> vectors.stream().filter(vector -> vector.outcome == outcome).count();
@@ -146,13 +141,27 @@ public final class SkewCheck {
     return Objects.requireNonNull(((ViewBinding) view.binding).findGeneration(view.fingerprint));
   }
 
-  private Optional<Source> findSource(ServedView view) {
-    AcceptedGeneration generation = getGeneration(view);
-    return Optional.ofNullable(
-        RecordedJoin.findSource(
-            index,
-            generation.definition().source(),
-            Objects.requireNonNullElse(generation.sourceNumber(), 0)));
+  /** The items whose source the history lacks are unchecked. */
+  private Map<Source, List<Item>> groupBySource(Map<ServedView, List<Item>> itemsByView) {
+    Map<Source, List<Item>> itemsBySource = new IdentityHashMap<>();
+    itemsByView.forEach(
+        (view, items) -> {
+          AcceptedGeneration generation = getGeneration(view);
+          EqualSources sources =
+              new EqualSources(
+                  index.sources(),
+                  generation.definition().source(),
+                  Objects.requireNonNullElse(generation.sourceNumber(), 0));
+          for (Item item : items) {
+            Source source = sources.findSource(item.getTimeMicros());
+            if (source == null) {
+              recordOutcome(item, Outcome.UNCHECKED);
+            } else {
+              itemsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(item);
+            }
+          }
+        });
+    return itemsBySource;
   }
 
   private void recordOutcome(Item item, Outcome outcome) {
@@ -211,28 +220,22 @@ public final class SkewCheck {
   private void checkSource(Source source, List<Item> items) throws IOException {
     Map<ServedView, AggregateJoin> joins = new HashMap<>();
     Map<ServedView, ViewRows> viewRows = new HashMap<>();
-    long lookbackMicros = 0;
     for (ServedView view : items.stream().map(Item::view).distinct().toList()) {
       ViewDefinition definition = getGeneration(view).definition();
       viewRows.put(view, new ViewRows(getGeneration(view)));
-      AggregateJoin join =
-          definition.isAggregate()
-              ? joins.computeIfAbsent(
-                  view, _ -> new AggregateJoin(definition, selectFeatures(view)))
-              : null;
-      lookbackMicros =
-          Math.max(
-              lookbackMicros,
-              join == null
-                  ? Staleness.getMaxStalenessMicros(definition)
-                  : join.getLookbackMicros());
+      if (definition.isAggregate()) {
+        joins.put(view, new AggregateJoin(definition, selectFeatures(view)));
+      }
     }
+    long lookbackMicros = AggregateJoin.computeLookbackMicros(joins.values());
     long marginMicros =
         MARGIN_MICROS
             + items.stream().mapToLong(item -> item.read.durationMicros()).max().orElseThrow();
     SourceTimeline timeline =
         new SourceTimeline(
-            directory, index, new SourceTimeline.Query(source, lookbackMicros, marginMicros));
+            directory,
+            index,
+            new SourceTimeline.Query(source, lookbackMicros, marginMicros, MAX_TIMELINE_BYTES));
     Map<KeyTimeline, List<Item>> itemsByKey =
         items.stream()
             .collect(

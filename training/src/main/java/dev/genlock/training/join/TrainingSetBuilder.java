@@ -327,15 +327,7 @@ public final class TrainingSetBuilder {
     IntToLongFunction getMaxStalenessMicros =
         index ->
             Staleness.getMaxStalenessMicros(manifest.views().get(index).getTrainedDefinition());
-    long lookbackMicros =
-        source.bindingIndexes().stream()
-            .mapToLong(
-                index ->
-                    joins.containsKey(index)
-                        ? joins.get(index).getLookbackMicros()
-                        : getMaxStalenessMicros.applyAsLong(index))
-            .max()
-            .orElseThrow();
+    long lookbackMicros = AggregateJoin.computeLookbackMicros(joins.values());
     HistoryDirectory directory =
         new HistoryDirectory(Objects.requireNonNull(request.historyLocation()));
     RecordedJoin join;
@@ -382,8 +374,7 @@ public final class TrainingSetBuilder {
       IntToLongFunction getTimeMicros) {
     Map<Integer, AggregateJoin> joins = createAggregateJoins(source);
     SourceDefinition grouping = source.definition();
-    long lookbackMicros =
-        joins.values().stream().mapToLong(AggregateJoin::getLookbackMicros).max().orElseThrow();
+    long lookbackMicros = AggregateJoin.computeLookbackMicros(joins.values());
     EventIndex index = new EventIndex(grouping, lookbackMicros, lookupCount, getKey, getTimeMicros);
     SourceFields fields =
         EventIndex.createFileFields(

@@ -42,9 +42,9 @@ import org.slf4j.LoggerFactory;
 public final class LogMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(LogMonitor.class);
 
-  /** Decoded reads take several times the size of their blocks. */
+  /** The writer's buffers and the recorded rows of a skew check take up to a quarter each. */
   private static final long MAX_SAMPLE_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+      Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final Duration SKEW_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REFERENCE_PERIOD = Duration.ofDays(7);

@@ -1,0 +1,85 @@
+package dev.genlock.history.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.location.DataLocation;
+import dev.genlock.protocol.serving.ClientReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SourceCatalogTest {
+  private static final List<EntityDefinition> ENTITIES =
+      List.of(new EntityDefinition("item", "id", ValueType.INT64));
+
+  @TempDir Path path;
+  private long epoch;
+
+  @Test
+  void onlyTheShardsOfANewKeyspaceAreInitialAfterARestart() throws IOException {
+    applyLayout(List.of(new Keyspace(1, ENTITIES, List.of(1, 2))), List.of());
+
+    SourceCatalog restarted =
+        applyLayout(
+            List.of(
+                new Keyspace(1, ENTITIES, List.of(3, 4)), new Keyspace(2, ENTITIES, List.of(5))),
+            List.of());
+
+    assertThat(List.of(3, 4, 5)).filteredOn(restarted::isInitialShard).containsExactly(5);
+  }
+
+  @Test
+  void sourceIsReadableFromTheSealOfItsInitialLoad() throws IOException {
+    SourceDefinition definition =
+        new SourceDefinition(
+            "stats",
+            ENTITIES,
+            "time",
+            null,
+            List.of(ColumnDefinition.of("x", ValueType.INT64)),
+            InitialLoad.REQUIRED,
+            null,
+            null,
+            null);
+    SourceGeneration source = new SourceGeneration(1, 1, "", definition, 1, List.of(), Map.of());
+
+    applyLayout(List.of(), List.of(source.withReadableSinceMicros(SourceGeneration.NOT_READABLE)));
+    assertThat(openDirectory().readNewestIndex().sources().getFirst().wasReadable(500)).isFalse();
+
+    applyLayout(List.of(), List.of(source.withReadableSinceMicros(500)));
+    assertThat(List.of(499L, 500L))
+        .filteredOn(openDirectory().readNewestIndex().sources().getFirst()::wasReadable)
+        .containsExactly(500L);
+  }
+
+  /** Starts a node, which sees one layout and publishes its index. */
+  private SourceCatalog applyLayout(List<Keyspace> keyspaces, List<SourceGeneration> sources)
+      throws IOException {
+    HistoryWriter writer = HistoryWriter.open(openDirectory(), "cluster", 0);
+    SourceCatalog catalog = new SourceCatalog(writer);
+    catalog.applyReply(
+        new ClientReply.Sources(
+            "cluster",
+            ++epoch,
+            epoch,
+            List.of(),
+            new ClientReply.SourceLayout(keyspaces, sources, 0, 0, List.of(), List.of())));
+    writer.flush();
+    return catalog;
+  }
+
+  private HistoryDirectory openDirectory() {
+    return new HistoryDirectory(DataLocation.of(path));
+  }
+}

@@ -1,0 +1,39 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import org.junit.jupiter.api.Test;
+
+/** The times that a primary reports to the history node. */
+class ChangeTimeTest extends SourceClusterFixture {
+  @Test
+  void streamAdvancesWhileAWriteCannotCommit() {
+    startCluster(3);
+    awaitResult(writeAllKeys());
+    Roster roster = cluster.getImage().rosters().values().iterator().next();
+    long committedIndex = readChanges(roster, -1).lastIndex();
+    cluster.storeServers.stream()
+        .filter(store -> !store.getHost().getName().equals(roster.primary()))
+        .forEach(store -> store.crash(false, CUT_NANOS));
+    writeAllKeys();
+    runForMillis(10_000);
+
+    long nowMicros = client.getClusterTimeMicros();
+    ClientReply.Changes changes = readChanges(roster, committedIndex);
+
+    assertThat(changes.commits()).isEmpty();
+    assertThat(changes.timeMicros()).isGreaterThan(nowMicros - 500_000);
+  }
+
+  private ClientReply.Changes readChanges(Roster roster, long afterIndex) {
+    return awaitResult(
+        client
+            .getHistoryClient()
+            .readChanges(
+                roster.keyspaceId(),
+                new ClientRequest.ReadChanges(roster.shardId(), afterIndex, 0, false)));
+  }
+}
