@@ -10,7 +10,7 @@ The leads about old exports and an older `--as-of` [were real](bugs/reloaded-exp
 
 ## A search before release 0.4.0
 
-It took about 45 minutes, on real processes with one store node and a real broker. It found [a lost delete](bugs/delete-loses-to-earlier-row.md), [misread partition values](bugs/table-partition-values-misread.md),
+It took about 45 minutes, on real processes with one store node and a real broker. It found [a lost delete](bugs/delete-loses-to-earlier-row.md), [misread partition values](bugs/known-delta-partition-values-wrong.md),
 and a printed declaration that is refused until a future row's time, which the refusal now says.
 
 | Tried | Result |

@@ -1,5 +1,6 @@
 package dev.genlock.lakehouse;
 
+import dev.genlock.ingest.file.TableFileCheck;
 import dev.genlock.location.DataLocation;
 import dev.genlock.location.FileEntry;
 import dev.genlock.location.LocalLocation;
@@ -56,6 +57,10 @@ final class DeltaFileIo implements FileIO {
   @Override
   public InputFile newInputFile(String path, long sizeBytes) {
     DataLocation file = SeekableInput.parsePath(path);
+    if (path.contains("/_delta_log/") && path.endsWith(".parquet")) {
+      // A damaged checkpoint could name other files or partition values.
+      TableFileCheck.verifyAllColumns(file);
+    }
     return new InputFile() {
       @Override
       public long length() throws IOException {

@@ -1,8 +1,10 @@
 package dev.genlock.lakehouse;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.file.TableFileCheck;
 import dev.genlock.ingest.file.TableReader;
 import dev.genlock.ingest.file.TableReader.TableFormat;
 import dev.genlock.ingest.file.TableReader.TableSnapshot;
@@ -53,6 +55,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,9 @@ import org.jspecify.annotations.Nullable;
  * mapping, and refuses a table with a reader feature that it lacks.
  */
 public final class DeltaReader implements TableReader {
+  /** How delta-rs writes a binary partition value. The protocol and Spark use the plain bytes. */
+  private static final Pattern ESCAPED_BYTES = Pattern.compile("(\\\\u00\\p{XDigit}{2})++");
+
   private final Engine engine = DefaultEngine.create(new DeltaFileIo());
 
   @Override
@@ -127,13 +133,16 @@ public final class DeltaReader implements TableReader {
       }
     }
     FileStatus status = InternalScanFileUtils.getAddFileStatus(file);
+    StructType storedSchema = ScanStateRow.getPhysicalDataReadSchema(state);
+    TableFileCheck check =
+        TableFileCheck.verifyColumns(
+            SeekableInput.parsePath(status.getPath()),
+            storedSchema.fields().stream().map(DeltaReader::describeStoredColumn).toList());
     try (CloseableIterator<ColumnarBatch> stored =
             engine
                 .getParquetHandler()
                 .readParquetFiles(
-                    Utils.singletonCloseableIterator(status),
-                    ScanStateRow.getPhysicalDataReadSchema(state),
-                    Optional.empty())
+                    Utils.singletonCloseableIterator(status), storedSchema, Optional.empty())
                 .map(FileReadResult::getData);
         CloseableIterator<FilteredColumnarBatch> batches =
             Scan.transformPhysicalData(engine, state, file, stored)) {
@@ -147,11 +156,21 @@ public final class DeltaReader implements TableReader {
                 column ->
                     indexes[column] < 0
                         ? partitionValues[column]
-                        : readValue(batch.getData().getColumnVector(indexes[column]), row));
+                        : check.checkValue(
+                            indexes[column],
+                            readValue(batch.getData().getColumnVector(indexes[column]), row)));
           }
         }
       }
     }
+  }
+
+  private static TableFileCheck.ReadColumn describeStoredColumn(StructField field) {
+    return new TableFileCheck.ReadColumn(
+        List.of(field.getName()),
+        field.getMetadata().get(ColumnMapping.PARQUET_FIELD_ID_KEY) instanceof Number id
+            ? id.intValue()
+            : null);
   }
 
   /**
@@ -170,6 +189,10 @@ public final class DeltaReader implements TableReader {
       case DoubleType _ -> Double.valueOf(text);
       case DecimalType _ -> new BigDecimal(text);
       case StringType _ -> text;
+      case BinaryType _ when ESCAPED_BYTES.matcher(text).matches() ->
+          throw invalidArgument(
+              "the binary partition value %s is either that text or the bytes that it escapes, depending on its writer; rewrite the table without a binary partition column, or leave the column out of the source"
+                  .formatted(formatValue(text)));
       case BinaryType _ -> text.getBytes(StandardCharsets.UTF_8);
       case DateType _, TimestampType _, TimestampNTZType _ ->
           Timestamps.toInstant(Timestamps.parseMicros(text));

@@ -3,6 +3,7 @@ package dev.genlock.lakehouse;
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.ingest.file.TableFileCheck;
 import dev.genlock.ingest.file.TableReader;
 import dev.genlock.ingest.file.TableReader.TableFormat;
 import dev.genlock.ingest.file.TableReader.TableSnapshot;
@@ -15,7 +16,9 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -23,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -37,6 +41,7 @@ import org.apache.iceberg.data.Record;
 import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.formats.ReadBuilder;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -74,6 +79,7 @@ public final class IcebergReader implements TableReader {
     if (snapshot == null) {
       throw invalidArgument("the table has no snapshot");
     }
+    IcebergFileChecks.checkManifestList(snapshot, fileIo);
     return new TableSnapshot(
         snapshot.snapshotId(),
         scan.schema().columns().stream().map(Types.NestedField::name).toList(),
@@ -107,8 +113,14 @@ public final class IcebergReader implements TableReader {
   private List<TableFile> listFiles(TableScan scan, List<String> columnNames) throws IOException {
     Schema schema = new Schema(columnNames.stream().map(scan.schema().asStruct()::field).toList());
     List<TableFile> files = new ArrayList<>();
+    Set<String> checkedLocations = new HashSet<>();
     try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
       for (FileScanTask task : tasks) {
+        for (DeleteFile deletes : task.deletes()) {
+          if (checkedLocations.add(deletes.location())) {
+            IcebergFileChecks.checkDeleteFile(deletes, scan.schema());
+          }
+        }
         files.add(
             new TableFile(
                 task.file().location(), visitor -> readFile(scan, task, schema, visitor)));
@@ -132,13 +144,16 @@ public final class IcebergReader implements TableReader {
         .project(deletes.requiredSchema())
         .idToConstant(PartitionUtil.constantsMap(task, IcebergReader::convertPartitionValue));
     // Imported files have no field ids, and would otherwise be matched by position.
-    String nameMapping = scan.table().properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    String mappingJson = scan.table().properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    NameMapping nameMapping = mappingJson == null ? null : NameMappingParser.fromJson(mappingJson);
     if (nameMapping != null) {
-      reader.withNameMapping(NameMappingParser.fromJson(nameMapping));
+      reader.withNameMapping(nameMapping);
     }
+    TableFileCheck check =
+        IcebergFileChecks.checkDataFile(task.file(), deletes.requiredSchema(), nameMapping);
     try (CloseableIterable<Record> rows = deletes.filter(reader.build())) {
       for (Record row : rows) {
-        visitor.accept(column -> convertValue(row.get(column)));
+        visitor.accept(column -> check.checkValue(column, convertValue(row.get(column))));
       }
     }
   }

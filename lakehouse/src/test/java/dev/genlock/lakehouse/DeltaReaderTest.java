@@ -11,11 +11,18 @@ import io.delta.kernel.internal.deletionvectors.Base85Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +108,47 @@ class DeltaReaderTest extends TableFixture {
   }
 
   @Test
+  void escapedBinaryPartitionValueIsRefused() throws IOException {
+    partitionType = "binary";
+    createTable(false, "deletionVectors");
+    commitActions(Map.of("add", writeFile("a.parquet", "\\u0061\\u0062", 0, 1)));
+
+    assertThatThrownBy(() -> readRows(table.toString(), "day:bytes"))
+        .hasMessageContainingAll("a.parquet", "partition value");
+  }
+
+  @Test
+  void unsignedIntegerBeyondTheTablesTypeIsRefused() throws IOException {
+    createTable(false, "deletionVectors");
+    for (String id : List.of("7", "18446744073709551615")) {
+      long sizeBytes = writeParquet(table.resolve(id), "SELECT " + id + "::UBIGINT AS id");
+      commitActions(Map.of("add", describeFile(id, "2027-01-01", sizeBytes)));
+    }
+
+    assertThat(readRows(table + "@v1", "id:int64")).containsExactly("[7]");
+    assertThatThrownBy(() -> readRows(table.toString(), "id:int64"))
+        .hasMessageContainingAll("column id", "unsigned");
+  }
+
+  @Test
+  void damagedPageIsRefusedByName() throws IOException {
+    createTable(false, "deletionVectors");
+    Path file = Path.of(table.resolve("a.parquet").toString());
+    MessageType schema = MessageTypeParser.parseMessageType("message row { required int64 id; }");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      writer.write(new SimpleGroup(schema).append("id", RECOGNIZABLE_ID));
+    }
+    commitActions(Map.of("add", describeFile("a.parquet", "2027-01-01", Files.size(file))));
+    assertThat(readRows(table.toString(), "id:int64")).containsExactly("[" + RECOGNIZABLE_ID + "]");
+
+    damageRecognizableId(file);
+
+    assertThatThrownBy(() -> readRows(table.toString(), "id:int64"))
+        .hasMessageContainingAll("a.parquet", "fails its checksum");
+  }
+
+  @Test
   void unknownReaderFeatureIsRefused() throws IOException {
     createTable(false, "futureFeature");
     assertThatThrownBy(() -> readRows(table.toString(), "id:int64"))
@@ -173,6 +221,10 @@ class DeltaReaderTest extends TableFixture {
             table.resolve(name),
             "SELECT range AS id, TIMESTAMPTZ '1969-12-31 23:59:59.000001Z' AS time, [range, 0.5]::FLOAT[] AS scores FROM range(%d, %d)"
                 .formatted(firstId, endId));
+    return describeFile(name, day, sizeBytes);
+  }
+
+  private static Map<String, Object> describeFile(String name, String day, long sizeBytes) {
     return Map.of(
         "path",
         name,

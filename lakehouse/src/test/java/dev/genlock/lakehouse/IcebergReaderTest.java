@@ -1,19 +1,25 @@
 package dev.genlock.lakehouse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.genlock.ingest.file.TableReader;
 import dev.genlock.location.DataLocation;
 import dev.genlock.testing.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -30,8 +36,11 @@ import org.apache.iceberg.hadoop.HadoopTables;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IcebergReaderTest extends TableFixture {
   private static final Schema SCHEMA =
@@ -58,24 +67,16 @@ class IcebergReaderTest extends TableFixture {
     writeFile("uncommitted.parquet", 9);
     table.newAppend().appendFile(file).commit();
     long firstId = table.currentSnapshot().snapshotId();
-    GenericFileWriterFactory writers =
-        new GenericFileWriterFactory.Builder(table)
-            .equalityFieldIds(new int[] {1})
-            .equalityDeleteRowSchema(SCHEMA.select("id"))
-            .build();
+    GenericFileWriterFactory writers = new GenericFileWriterFactory.Builder(table).build();
     var positions =
         writers.newPositionDeleteWriter(createOutput("positions.parquet"), table.spec(), null);
     try (positions) {
       positions.write(PositionDelete.<Record>create().set(file.location(), 1));
     }
-    var keys = writers.newEqualityDeleteWriter(createOutput("keys.parquet"), table.spec(), null);
-    try (keys) {
-      keys.write(GenericRecord.create(SCHEMA.select("id")).copy("id", 2L));
-    }
     table
         .newRowDelta()
         .addDeletes(positions.toDeleteFile())
-        .addDeletes(keys.toDeleteFile())
+        .addDeletes(writeKeyDeletes("keys.parquet", "id", 2L))
         .commit();
     table.updateSchema().renameColumn("x", "y").commit();
 
@@ -148,6 +149,98 @@ class IcebergReaderTest extends TableFixture {
     assertThat(readRows(metadata.toString(), "id:int64")).containsExactly("[1]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"snap-", "-m0.avro", "rows.avro", "keys.avro"})
+  void truncatedFileIsRefusedByName(String namePart) throws IOException {
+    table.updateProperties().set(TableProperties.DEFAULT_FILE_FORMAT, "avro").commit();
+    table.newRowDelta().addRows(writeFile("rows.avro", 0, 1, 2)).commit();
+    table.newRowDelta().addDeletes(writeKeyDeletes("keys.avro", "id", 1L)).commit();
+    assertThat(readRows(location, "id:int64")).containsExactly("[0]", "[2]");
+
+    for (Path file : listCurrentFiles(namePart)) {
+      byte[] content = Files.readAllBytes(file);
+      // An Avro file's header ends with the marker that also follows each block.
+      String text = new String(content, ISO_8859_1);
+      int headerLength = text.indexOf(text.substring(text.length() - 16)) + 16;
+      for (int length = headerLength; length < content.length; length++) {
+        Files.write(file, Arrays.copyOf(content, length));
+
+        assertThatThrownBy(this::scanTable).hasStackTraceContaining(file.getFileName().toString());
+      }
+      Files.write(file, content);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows.parquet", "keys.parquet"})
+  void damagedPageIsRefusedByName(String name) throws IOException {
+    table.updateProperties().set(TableProperties.PARQUET_COMPRESSION, "uncompressed").commit();
+    table.newAppend().appendFile(writeFile("rows.parquet", 1, RECOGNIZABLE_ID)).commit();
+    table.newRowDelta().addDeletes(writeKeyDeletes("keys.parquet", "id", RECOGNIZABLE_ID)).commit();
+    assertThat(readRows(location, "id:int64")).containsExactly("[1]");
+
+    damageRecognizableId(Path.of(location, "data", name));
+
+    assertThatThrownBy(() -> readRows(location, "id:int64"))
+        .hasMessageContainingAll(name, "fails its checksum");
+  }
+
+  @Test
+  void equalityDeletesOnAFixedColumnAreRefused() throws IOException {
+    table.updateSchema().addColumn("digest", Types.FixedType.ofLength(2)).commit();
+    table.newAppend().appendFile(writeFile("rows.parquet", 1)).commit();
+    table.newRowDelta().addDeletes(writeKeyDeletes("keys.parquet", "digest", null)).commit();
+
+    assertThatThrownBy(() -> readRows(location, "id:int64"))
+        .hasMessageContainingAll("keys.parquet", "digest", "compact the table");
+  }
+
+  /** Reads every row without the start of DuckDB, which {@link #readRows} takes. */
+  private void scanTable() throws IOException {
+    for (TableReader.TableFile file :
+        new IcebergReader()
+            .openSnapshot(DataLocation.parse(location), null)
+            .lister()
+            .listFiles(List.of("id"))) {
+      file.scanner().scanRows(_ -> {});
+    }
+  }
+
+  /** Lists the table's files, except the manifest lists of earlier snapshots. */
+  private List<Path> listCurrentFiles(String namePart) throws IOException {
+    try (Stream<Path> files = Files.walk(Path.of(location))) {
+      List<Path> matches =
+          files
+              .filter(
+                  file -> file.toString().contains(namePart) && file.toString().endsWith(".avro"))
+              .filter(
+                  file ->
+                      !file.toString().contains("snap-")
+                          || table
+                              .currentSnapshot()
+                              .manifestListLocation()
+                              .endsWith(file.toString()))
+              .toList();
+      assertThat(matches).isNotEmpty();
+      return matches;
+    }
+  }
+
+  private DeleteFile writeKeyDeletes(String name, String column, @Nullable Object key)
+      throws IOException {
+    Schema keySchema = table.schema().select(column);
+    var writer =
+        new GenericFileWriterFactory.Builder(table)
+            .equalityFieldIds(new int[] {keySchema.findField(column).fieldId()})
+            .equalityDeleteRowSchema(keySchema)
+            .build()
+            .newEqualityDeleteWriter(createOutput(name), table.spec(), null);
+    try (writer) {
+      writer.write(GenericRecord.create(keySchema).copy(column, key));
+    }
+    return writer.toDeleteFile();
+  }
+
   private EncryptedOutputFile createOutput(String name) {
     return EncryptedFiles.plainAsEncryptedOutput(
         table.io().newOutputFile(location + "/data/" + name));
@@ -160,7 +253,8 @@ class IcebergReaderTest extends TableFixture {
             .newDataWriter(createOutput(name), table.spec(), null);
     try (writer) {
       for (long id : ids) {
-        writer.write(GenericRecord.create(SCHEMA).copy("id", id, "time", TIME, "x", "x" + id));
+        writer.write(
+            GenericRecord.create(table.schema()).copy("id", id, "time", TIME, "x", "x" + id));
       }
     }
     return writer.toDataFile();

@@ -1,5 +1,7 @@
 package dev.genlock.lakehouse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
@@ -7,6 +9,7 @@ import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.location.DataLocation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +19,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Reads tables as a load or a training set does. */
 abstract class TableFixture {
+  /** Its little-endian bytes are the text {@code ABCDEFGH}. */
+  static final long RECOGNIZABLE_ID = 0x4847_4645_4443_4241L;
+
   @TempDir Path directory;
+
+  /**
+   * Changes one bit of {@link #RECOGNIZABLE_ID} in an uncompressed page, which precedes any
+   * statistics.
+   */
+  static void damageRecognizableId(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[new String(content, ISO_8859_1).indexOf("ABCDEFGH")] ^= 2;
+    Files.write(file, content);
+  }
 
   /** Returns the sorted rows. Each field is written {@code name:type}. */
   static List<String> readRows(String pattern, String... fields) {

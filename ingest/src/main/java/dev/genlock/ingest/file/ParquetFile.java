@@ -62,7 +62,9 @@ final class ParquetFile {
     footer.verifyChecksums(selected);
     table =
         "read_parquet(%s, hive_partitioning = false)"
-            .formatted(DuckDatabase.quotePath(footer.prepareExactFile(database, selected)));
+            .formatted(
+                DuckDatabase.quotePath(
+                    footer.prepareExactFile(database, path.localPath(), selected)));
     List<String> sqlNames = new ArrayList<>();
     List<String> sqlTypes = new ArrayList<>();
     runQuery(

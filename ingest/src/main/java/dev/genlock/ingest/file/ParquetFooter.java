@@ -6,13 +6,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.location.DataLocation;
+import dev.genlock.location.FileEntry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -52,11 +54,23 @@ final class ParquetFooter {
   /**
    * A top-level column.
    *
+   * @param fieldId null if the writer gave it none
    * @param leaf its last primitive element, which for a list is the type of the elements
    * @param leafIndex the index of that element's chunk in a row group
    * @param hasWideDecimal whether any of its elements is one
    */
-  record Column(String name, SchemaElement leaf, int leafIndex, boolean hasWideDecimal) {
+  record Column(
+      String name,
+      @Nullable Integer fieldId,
+      SchemaElement leaf,
+      int leafIndex,
+      boolean hasWideDecimal) {
+    boolean isUnsigned() {
+      return leaf.isSetLogicalType()
+          ? leaf.getLogicalType().isSetINTEGER() && !leaf.getLogicalType().getINTEGER().isIsSigned()
+          : leaf.isSetConverted_type() && leaf.getConverted_type().name().startsWith("UINT_");
+    }
+
     boolean isWideDecimal() {
       return isWideDecimal(leaf);
     }
@@ -68,15 +82,26 @@ final class ParquetFooter {
     }
   }
 
-  private final DataFile path;
+  private final DataLocation path;
+  private final DataLocation content;
   private final FileMetaData metadata;
   private final List<Column> columns = new ArrayList<>();
   private final Set<String> durationNames = new HashSet<>();
 
-  ParquetFooter(DataFile path) {
+  ParquetFooter(DataFile file) {
+    this(file.location(), DataLocation.of(file.localPath()));
+  }
+
+  ParquetFooter(DataLocation file) {
+    this(file, file);
+  }
+
+  /** Messages name {@code path}, of which {@code content} may be a copy. */
+  private ParquetFooter(DataLocation path, DataLocation content) {
     this.path = path;
+    this.content = content;
     try {
-      metadata = readMetadata(path);
+      metadata = readMetadata(content);
       Iterator<SchemaElement> elements = metadata.getSchemaIterator();
       int columnCount = elements.next().getNum_children();
       int leafCount = 0;
@@ -91,7 +116,13 @@ final class ParquetFooter {
           remaining += leaf.getNum_children();
           leafCount += leaf.getNum_children() == 0 ? 1 : 0;
         }
-        columns.add(new Column(root.getName(), leaf, leafCount - 1, hasWideDecimal));
+        columns.add(
+            new Column(
+                root.getName(),
+                root.isSetField_id() ? root.getField_id() : null,
+                leaf,
+                leafCount - 1,
+                hasWideDecimal));
       }
       Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())
           .forEach(this::findDurations);
@@ -113,6 +144,7 @@ final class ParquetFooter {
     Set<String> names = selected.stream().map(Column::name).collect(Collectors.toSet());
     PageChecksums.verifyChunks(
         path,
+        content,
         metadata.getRow_groups().stream()
             .flatMap(group -> group.getColumns().stream())
             .map(ColumnChunk::getMeta_data)
@@ -147,10 +179,11 @@ final class ParquetFooter {
   }
 
   /**
-   * Returns a file from which DuckDB reads {@code selected} without rounding. That is this file, or
-   * a copy in which wide decimals are plain bytes, and nanoseconds have no time zone.
+   * Returns a file from which DuckDB reads {@code selected} without rounding. That is {@code
+   * localPath}, this file, or a copy in which wide decimals are plain bytes, and nanoseconds have
+   * no time zone.
    */
-  Path prepareExactFile(DuckDatabase database, List<Column> selected) {
+  Path prepareExactFile(DuckDatabase database, Path localPath, List<Column> selected) {
     FileMetaData edited = metadata.deepCopy();
     List<SchemaElement> leaves =
         edited.getSchema().stream().skip(1).filter(leaf -> leaf.getNum_children() == 0).toList();
@@ -164,7 +197,7 @@ final class ParquetFooter {
       }
     }
     if (edited.getSchema().equals(metadata.getSchema())) {
-      return path.localPath();
+      return localPath;
     }
     try {
       ByteArrayOutputStream footer = new ByteArrayOutputStream();
@@ -175,7 +208,7 @@ final class ParquetFooter {
       footer.write(MAGIC.getBytes(US_ASCII));
       Path copy = database.createTemporaryFile();
       try (var output = Files.newOutputStream(copy)) {
-        Files.copy(path.localPath(), output);
+        Files.copy(localPath, output);
         footer.writeTo(output);
       }
       return copy;
@@ -260,17 +293,24 @@ final class ParquetFooter {
             .anyMatch(index -> isArrowDuration(field.children(index)));
   }
 
-  private static FileMetaData readMetadata(DataFile path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path.localPath())) {
-      long trailerOffset = Math.max(0, channel.size() - TRAILER_BYTES);
-      byte[] trailer = Channels.newInputStream(channel.position(trailerOffset)).readAllBytes();
-      if (trailer.length != TRAILER_BYTES || !new String(trailer, US_ASCII).endsWith(MAGIC)) {
-        throw new IOException("it does not end with the magic bytes PAR1, so it may be truncated");
-      }
-      int length = LittleEndian.getInt(trailer, 0);
-      byte[] footer =
-          Channels.newInputStream(channel.position(trailerOffset - length)).readNBytes(length);
-      return Util.readFileMetaData(new ByteArrayInputStream(footer));
+  private static FileMetaData readMetadata(DataLocation file) throws IOException {
+    FileEntry entry = file.findEntry();
+    if (entry == null) {
+      throw new IOException("it does not exist");
+    }
+    long trailerOffset = Math.max(0, entry.sizeBytes() - TRAILER_BYTES);
+    byte[] trailer = readRange(file, trailerOffset, TRAILER_BYTES);
+    if (trailer.length != TRAILER_BYTES || !new String(trailer, US_ASCII).endsWith(MAGIC)) {
+      throw new IOException("it does not end with the magic bytes PAR1, so it may be truncated");
+    }
+    int length = LittleEndian.getInt(trailer, 0);
+    return Util.readFileMetaData(
+        new ByteArrayInputStream(readRange(file, trailerOffset - length, length)));
+  }
+
+  private static byte[] readRange(DataLocation file, long offset, int length) throws IOException {
+    try (InputStream input = file.openInput(offset)) {
+      return input.readNBytes(length);
     }
   }
 }

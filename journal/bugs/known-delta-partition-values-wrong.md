@@ -12,3 +12,5 @@ Iceberg: a `timestamp_ns` partition value arrived as a number, and was refused w
 **Test.** `DeltaReaderTest.partitionValueFollowsTheProtocol`, `IcebergReaderTest.partitionValueInNanosecondsIsATimestamp`.
 
 **Still refused.** An Iceberg equality delete on a column that was dropped since, and a Delta `timestamp` column whose Parquet type is not adjusted to UTC.
+
+**Binary values.** An independent test found that delta-rs writes the bytes `abc` as the 18 characters `\u0061\u0062\u0063`, and reads those characters back. Spark writes the plain bytes. A value of that form is therefore ambiguous, and is refused (`DeltaReaderTest.escapedBinaryPartitionValueIsRefused`).
