@@ -90,10 +90,10 @@ MUTATIONS = [
         "ChangeStreamTest",
     ),
     create_mutation(
-        "unlogged-array", "ChangeValues", "row.mayOmitValues()", "false", "ChangeStreamTest"
+        "unlogged-array", "SubstitutionCheck", "-> true;", "-> false;", "ChangeStreamTest"
     ),
     create_mutation(
-        "second-snapshot", "RecordProcessor", "row.startsSnapshot()", "false", "RecordOrderTest"
+        "second-snapshot", "RecordProcessor", "record.offset() > 0", "false", "RecordOrderTest"
     ),
     Mutation(
         "kafka-chain-of-intervals",

@@ -211,7 +211,14 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
     overrides =
         new StopOverrides(
-            Set.of(StopOverrides.RecordId.parse("0:1")), false, false, false, false, false, false);
+            Set.of(StopOverrides.RecordId.parse("0:1")),
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false);
     startIngester(null);
 
     waitUntilCaughtUp(2);

@@ -160,8 +160,14 @@ final class IngestOptions {
   @Option(
       names = "--accept-empty-values",
       description =
-          "Ingest: trust a change event's null array, or its delete of a key that is 0 or empty. That is safe under REPLICA IDENTITY FULL.")
+          "Ingest: trust a change event's null array or bit string, or its delete of a key that is 0 or empty. That is safe under REPLICA IDENTITY FULL.")
   private boolean acceptsEmptyValues;
+
+  @Option(
+      names = "--accept-column-defaults",
+      description =
+          "Ingest: trust a change event's value that equals its column's default. That is safe under replace.null.with.default=false.")
+  private boolean acceptsColumnDefaults;
 
   IngestSettings createSettings(String sourceName, String topicName, RecordFormat format) {
     Properties properties = new Properties();
@@ -203,7 +209,8 @@ final class IngestOptions {
             replaysOldOffsets,
             acceptsEmptyValues,
             acceptsRetractionsByTimestamp,
-            acceptsDeletesOlderThanRow));
+            acceptsDeletesOlderThanRow,
+            acceptsColumnDefaults));
   }
 
   private static @Nullable Instant parseTime(String option, @Nullable String text) {

@@ -60,7 +60,8 @@ public final class ErasureIndex {
     if (!RowTrailer.isPlaceholder(row, offset)) {
       rowMicros = Math.min(rowMicros, RowHeader.getEventTimeMicros(row, offset));
     }
-    return coversTime(erasure, row, offset, rowMicros)
+    return RowHeader.hasSnapshotTime(row, offset)
+        || coversTime(erasure, row, offset, rowMicros)
         || (!erasure.coversStoredRows()
             && mayPrecede(rowMicros, erasure.timeMicros())
             && !RowTrailer.followsLegacyErasure(row, offset, length, erasure.epoch()));
@@ -80,6 +81,7 @@ public final class ErasureIndex {
       @Nullable Erasure erasure, byte[] row, int offset, int length) {
     return erasure != null
             && erasure.coversStoredRows()
+            && !RowHeader.hasSnapshotTime(row, offset)
             && isErased(erasure, row, offset, length)
             && !coversTime(erasure, row, offset, RowTrailer.getExpiryMicros(row, offset, length))
         ? RowTrailer.convertToPlaceholder(row, offset, length)
@@ -138,9 +140,11 @@ public final class ErasureIndex {
       return null;
     }
     long rowMicros =
-        Math.min(
-            RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset()),
-            RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength()));
+        RowHeader.hasSnapshotTime(row.getBuffer(), row.getRowOffset())
+            ? Long.MIN_VALUE
+            : Math.min(
+                RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset()),
+                RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength()));
     List<EntityDefinition> definitions = source.entities();
     Erasure newest = null;
     for (int i = 0; i < definitions.size(); i++) {

@@ -8,7 +8,8 @@ package dev.genlock.core.row;
  * offset 4   long  event time, in microseconds
  * offset 12  byte  flags: 1 = tombstone, 2 = source row, 4 = has a {@link LegacyTrailer},
  *                  8 = ends with {@link DerivedColumns}, 16 = see {@link #LEGACY_STATED_TIME_FLAG},
- *                  32 = has a {@link StreamOrigin}, 64 = has a {@link RowTrailer}
+ *                  32 = has a {@link StreamOrigin}, 64 = has a {@link RowTrailer},
+ *                  128 = see {@link #SNAPSHOT_TIME_FLAG}
  * offset 13  long  created time, in microseconds; source rows only. A row of stream origin has its
  *                  offset here.
  * </pre>
@@ -34,7 +35,17 @@ public final class RowHeader {
   public static final int STREAM_FLAG = 32;
   public static final int TRAILER_FLAG = 64;
 
+  /**
+   * The event time of this row of stream origin is when a snapshot read it. Its values may be of
+   * any age, so every erasure of its key covers it.
+   */
+  public static final int SNAPSHOT_TIME_FLAG = 128;
+
   private RowHeader() {}
+
+  public static boolean hasSnapshotTime(byte[] row, int offset) {
+    return (row[offset + FLAGS_OFFSET] & SNAPSHOT_TIME_FLAG) != 0;
+  }
 
   public static int getTag(byte[] row, int offset) {
     return LittleEndian.getInt(row, offset + TAG_OFFSET);

@@ -117,10 +117,10 @@ final class RowValidator {
     if (tag != layout.getTag()) {
       throw createError("its tag is %08x; expected %08x".formatted(tag, layout.getTag()));
     }
-    int flags = row[offset + RowHeader.FLAGS_OFFSET];
+    int flags = row[offset + RowHeader.FLAGS_OFFSET] & 0xFF;
     int originFlag =
         StreamOrigin.isPresent(row, offset)
-            ? RowHeader.STREAM_FLAG
+            ? RowHeader.STREAM_FLAG | RowHeader.SNAPSHOT_TIME_FLAG
             : RowHeader.LEGACY_STATED_TIME_FLAG;
     int optionalFlags = RowHeader.TOMBSTONE_FLAG | (layout.isSource() ? originFlag : 0);
     if ((flags & ~optionalFlags) != (layout.isSource() ? RowHeader.SOURCE_FLAG : 0)) {

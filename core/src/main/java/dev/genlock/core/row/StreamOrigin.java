@@ -84,13 +84,23 @@ public final class StreamOrigin {
    * row}.
    */
   static byte[] copyOrigin(byte[] row, int offset, int length, byte[] target, int targetLength) {
-    return markRow(
-        target,
-        targetLength,
-        getOrderMicros(row, offset, length),
-        getTieValue(row, offset, length),
-        getRecordOffset(row, offset),
-        getPartitionTag(row, offset));
+    byte[] result =
+        markRow(
+            target,
+            targetLength,
+            getOrderMicros(row, offset, length),
+            getTieValue(row, offset, length),
+            getRecordOffset(row, offset),
+            getPartitionTag(row, offset));
+    if (RowHeader.hasSnapshotTime(row, offset)) {
+      markSnapshotTime(result);
+    }
+    return result;
+  }
+
+  /** Sets {@link RowHeader#SNAPSHOT_TIME_FLAG} in {@code row}, a result of {@link #markRow}. */
+  public static void markSnapshotTime(byte[] row) {
+    row[RowHeader.FLAGS_OFFSET] |= (byte) RowHeader.SNAPSHOT_TIME_FLAG;
   }
 
   public static boolean isPresent(byte[] row, int offset) {

@@ -3,6 +3,7 @@ package dev.genlock.ingest.format;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.error.GenlockException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,13 +18,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Avro's binary encoding under the writer's schema, and skips the unselected fields. */
@@ -57,6 +62,49 @@ final class AvroReader implements PayloadReader {
       throw new IOException("bytes follow the end of the value");
     }
     return value;
+  }
+
+  @Override
+  public Map<String, ColumnSchema> describeColumns(boolean isWhole) {
+    Schema event = selectBranch(schema);
+    Schema row = isWhole ? selectBranch(event.getField("after").schema()) : event;
+    Map<String, ColumnSchema> columns = new HashMap<>();
+    for (Schema.Field field : row.getFields()) {
+      Schema type = selectBranch(field.schema());
+      columns.put(
+          field.name(),
+          new ColumnSchema(
+              field.schema().isNullable(),
+              ColumnSchema.convertDefault(() -> readDefault(field)),
+              type.getProp("connect.name"),
+              type.getType() == Schema.Type.STRING));
+    }
+    return columns;
+  }
+
+  /** Returns the first branch of a union that is not null, or else {@code type}. */
+  private static Schema selectBranch(Schema type) {
+    return type.isUnion()
+        ? type.getTypes().stream().filter(branch -> !branch.isNullable()).findFirst().orElse(type)
+        : type;
+  }
+
+  /** Encodes and reads the default of {@code field}, so that it is converted like a value. */
+  private @Nullable Object readDefault(Schema.Field field) {
+    if (!field.hasDefaultValue()) {
+      return null;
+    }
+    try {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      new GenericDatumWriter<>(field.schema())
+          .write(
+              GenericData.get().getDefaultValue(field),
+              EncoderFactory.get().directBinaryEncoder(bytes, null));
+      return readValue(
+          field.schema(), DecoderFactory.get().binaryDecoder(bytes.toByteArray(), null));
+    } catch (IOException | AvroRuntimeException error) {
+      throw invalidArgument("the default does not match its type");
+    }
   }
 
   private Map<String, @Nullable Object> readRecord(

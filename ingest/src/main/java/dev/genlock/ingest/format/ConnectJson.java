@@ -29,17 +29,15 @@ final class ConnectJson {
   /** Returns the converted payload if {@code value} has a schema and a payload, or else itself. */
   static @Nullable Object unwrapPayload(@Nullable Object value) {
     return hasSchema(value)
-        ? convertValue(asMap(asMap(value).get(SCHEMA_FIELD)), asMap(value).get(PAYLOAD_FIELD))
+        ? convertValue(findSchema(value), asMap(value).get(PAYLOAD_FIELD))
         : value;
   }
 
   static @Nullable Object convertValue(Map<?, ?> schema, @Nullable Object value) {
     if (value == null) {
       return null;
-    } else if (schema.get("oneOf") instanceof List<?> branches) {
-      // An optional field has one branch besides null.
-      List<?> types = branches.stream().filter(type -> !isNullType(type)).toList();
-      return types.size() == 1 ? convertValue(asMap(types.getFirst()), value) : value;
+    } else if (schema.containsKey("oneOf")) {
+      return convertValue(selectBranch(schema), value);
     } else if (value instanceof Map<?, ?> fields) {
       return convertFields(schema, fields);
     } else if (value instanceof List<?> elements) {
@@ -47,18 +45,67 @@ final class ConnectJson {
       elements.forEach(element -> converted.add(convertValue(asMap(schema.get("items")), element)));
       return converted;
     }
-    boolean isJsonSchema = schema.containsKey("title");
     return ConnectTypes.convertValue(
-        String.valueOf(schema.get(isJsonSchema ? "title" : "name")),
-        asMap(schema.get(isJsonSchema ? "connect.parameters" : "parameters")).get("scale"),
+        getTypeName(schema),
+        asMap(schema.get(schema.containsKey("title") ? "connect.parameters" : "parameters"))
+            .get("scale"),
         value);
   }
 
-  private static Map<Object, @Nullable Object> convertFields(Map<?, ?> schema, Map<?, ?> fields) {
+  /** Returns the schema that {@code value} has beside its payload, or an empty one. */
+  static Map<?, ?> findSchema(@Nullable Object value) {
+    return hasSchema(value) ? asMap(asMap(value).get(SCHEMA_FIELD)) : Map.of();
+  }
+
+  /** See {@link PayloadReader#describeColumns}. */
+  static Map<String, ColumnSchema> describeColumns(Map<?, ?> eventSchema, boolean isWhole) {
+    Map<?, ?> rowSchema = isWhole ? asMap(getFieldTypes(eventSchema).get("after")) : eventSchema;
+    Map<String, ColumnSchema> columns = new HashMap<>();
+    getFieldTypes(selectBranch(rowSchema))
+        .forEach(
+            (name, value) -> {
+              Map<?, ?> field = asMap(value);
+              Map<?, ?> type = selectBranch(field);
+              Object stated = (field.containsKey("default") ? field : type).get("default");
+              columns.put(
+                  String.valueOf(name),
+                  new ColumnSchema(
+                      Boolean.TRUE.equals(field.get("optional")) || field.containsKey("oneOf"),
+                      ColumnSchema.convertDefault(() -> convertValue(type, stated)),
+                      getTypeName(type),
+                      "string".equals(type.get("type")) && !type.containsKey("connect.type")));
+            });
+    return columns;
+  }
+
+  /**
+   * An optional field of a JSON Schema has one branch besides null. Any other union has no type.
+   */
+  private static Map<?, ?> selectBranch(Map<?, ?> schema) {
+    if (!schema.containsKey("oneOf")) {
+      return schema;
+    }
+    List<?> types =
+        schema.get("oneOf") instanceof List<?> branches
+            ? branches.stream().filter(type -> !isNullType(type)).toList()
+            : List.of();
+    return types.size() == 1 ? asMap(types.getFirst()) : Map.of();
+  }
+
+  private static String getTypeName(Map<?, ?> schema) {
+    return String.valueOf(schema.get(schema.containsKey("title") ? "title" : "name"));
+  }
+
+  private static Map<Object, @Nullable Object> getFieldTypes(Map<?, ?> schema) {
     Map<Object, @Nullable Object> types = new HashMap<>(asMap(schema.get("properties")));
     if (schema.get("fields") instanceof List<?> fieldSchemas) {
       fieldSchemas.forEach(type -> types.put(String.valueOf(asMap(type).get("field")), type));
     }
+    return types;
+  }
+
+  private static Map<Object, @Nullable Object> convertFields(Map<?, ?> schema, Map<?, ?> fields) {
+    Map<Object, @Nullable Object> types = getFieldTypes(schema);
     Map<Object, @Nullable Object> converted = new HashMap<>();
     for (Map.Entry<?, ?> field : fields.entrySet()) {
       try {

@@ -4,8 +4,10 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.ingest.format.ChangeEvent.Operation;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DebeziumEnvelope implements FieldSelector {
   private static final String FLATTENED_SOURCE_PREFIX = "__source_";
+  private static final Map<String, Object> FLATTENED_DELETE = Map.of("__deleted", true);
   private static final Set<String> METADATA_FIELDS =
       Set.of(
           ConnectJson.PAYLOAD_FIELD,
@@ -26,7 +29,8 @@ final class DebeziumEnvelope implements FieldSelector {
           "__source_snapshot");
   private static final Set<String> IGNORED_FIELDS =
       Set.of("before", "after", "transaction", "ts_ms", "ts_us", "ts_ns");
-  private static final FieldSelector SOURCE_FIELDS = Set.of("ts_us", "ts_ms", "snapshot")::contains;
+  private static final FieldSelector SOURCE_FIELDS =
+      Set.of("ts_us", "ts_ms", "snapshot", "txId", "lsn")::contains;
 
   private final DeclaredFields declaredFields;
 
@@ -45,7 +49,7 @@ final class DebeziumEnvelope implements FieldSelector {
   @Override
   public @Nullable FieldSelector getNestedSelector(String name) {
     return switch (name) {
-      case "before" -> FieldSelector.NONE;
+      case "before" -> declaredFields::contains;
       case "after" -> declaredFields;
       case "source" -> SOURCE_FIELDS;
       case ConnectJson.PAYLOAD_FIELD -> this;
@@ -54,42 +58,76 @@ final class DebeziumEnvelope implements FieldSelector {
     };
   }
 
-  /** Returns the row after the change, or null if the change deletes it. */
-  @Nullable ParsedRow extractRow(@Nullable Object value, boolean hasRegisteredSchema) {
-    boolean hasSchema = hasRegisteredSchema || ConnectJson.hasSchema(value);
+  /**
+   * Returns the row after the change. {@code registered} is the schema of {@code value}, if any.
+   */
+  ParsedRow extractRow(@Nullable Object value, PayloadParser.@Nullable CachedSchema registered) {
+    boolean hasSchema = registered != null || ConnectJson.hasSchema(value);
     Object payload = ConnectJson.unwrapPayload(value);
-    if (payload == null) {
-      return null;
-    }
-    if (!(payload instanceof Map<?, ?> event)) {
+    if (!(Objects.requireNonNullElse(payload, FLATTENED_DELETE) instanceof Map<?, ?> event)) {
       throw invalidArgument("the value is no change event; expected an object");
     }
-    if (event.get("source") instanceof Map<?, ?> source && event.containsKey("op")) {
-      if (isDelete(event.get("op"))) {
-        return null;
-      } else if (event.get("after") instanceof Map<?, ?> row) {
-        return new ParsedRow(
-            selectFields(row, findCommitTime(source, "")),
-            hasSchema,
-            "u".equals(event.get("op")) && event.get("before") == null,
-            startsSnapshot(source, ""));
+    boolean isWhole = event.get("source") instanceof Map && event.containsKey("op");
+    Map<?, ?> source = isWhole ? (Map<?, ?>) Objects.requireNonNull(event.get("source")) : event;
+    String prefix = isWhole ? "" : FLATTENED_SOURCE_PREFIX;
+    Operation operation = isWhole ? parseOperation(event.get("op")) : findFlattenedOperation(event);
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    if (operation != Operation.DELETE) {
+      if (!((isWhole ? event.get("after") : event) instanceof Map<?, ?> row)) {
+        throw invalidArgument("the change event has no object in its field after");
       }
-      throw invalidArgument("the change event has no object in its field after");
+      fields = selectFields(row);
     }
-    return String.valueOf(event.get("__deleted")).equals("true")
-            || (event.containsKey("__op") && isDelete(event.get("__op")))
-        ? null
-        : new ParsedRow(
-            selectFields(event, findCommitTime(event, FLATTENED_SOURCE_PREFIX)),
-            hasSchema,
-            !event.containsKey("__op") || "u".equals(event.get("__op")),
-            startsSnapshot(event, FLATTENED_SOURCE_PREFIX));
+    Object commitTime = findCommitTime(source, prefix);
+    boolean hasCommitTime =
+        commitTime != null
+            && operation != Operation.DELETE
+            && declaredFields.contains(RecordParser.COMMIT_TIME_FIELD)
+            && !fields.containsKey(RecordParser.COMMIT_TIME_FIELD);
+    if (hasCommitTime) {
+      fields.put(RecordParser.COMMIT_TIME_FIELD, commitTime);
+    }
+    Map<String, @Nullable Object> oldRow =
+        isWhole && event.get("before") instanceof Map<?, ?> row ? selectFields(row) : null;
+    Map<String, ColumnSchema> columns = Map.of();
+    if (operation != Operation.DELETE || oldRow != null) {
+      columns =
+          registered != null
+              ? registered.describeColumns(isWhole)
+              : ConnectJson.describeColumns(ConnectJson.findSchema(value), isWhole);
+    }
+    return new ParsedRow(
+        fields,
+        hasSchema,
+        new ChangeEvent(
+            operation,
+            oldRow,
+            columns,
+            startsSnapshot(source, prefix),
+            hasCommitTime,
+            // Debezium leaves it null in a streamed change, and its schema has the default "false".
+            isWhole && source.containsKey("snapshot") && source.get("snapshot") == null,
+            isWhole && source.get("txId") instanceof Number id ? (Long) id.longValue() : null,
+            isWhole && source.get("lsn") instanceof Number position ? position.longValue() : 0));
   }
 
-  private static boolean isDelete(@Nullable Object operation) {
+  private static Operation findFlattenedOperation(Map<?, ?> event) {
+    if (String.valueOf(event.get("__deleted")).equals("true")) {
+      return Operation.DELETE;
+    } else if (event.containsKey("__op")) {
+      return parseOperation(event.get("__op"));
+    }
+    return event.get("__source_snapshot") instanceof String phase && !phase.equals("false")
+        ? Operation.SNAPSHOT
+        : Operation.UNKNOWN;
+  }
+
+  private static Operation parseOperation(@Nullable Object operation) {
     return switch (String.valueOf(operation)) {
-      case "c", "u", "r" -> false;
-      case "d" -> true;
+      case "r" -> Operation.SNAPSHOT;
+      case "c" -> Operation.CREATE;
+      case "u" -> Operation.UPDATE;
+      case "d" -> Operation.DELETE;
       case "t" ->
           throw new AmbiguousRecordException(
               "the table was truncated, and the event names no keys. Skip this record, and replace"
@@ -115,11 +153,8 @@ final class DebeziumEnvelope implements FieldSelector {
         : null;
   }
 
-  private Map<String, @Nullable Object> selectFields(Map<?, ?> row, @Nullable Object commitTime) {
+  private Map<String, @Nullable Object> selectFields(Map<?, ?> row) {
     Map<String, @Nullable Object> fields = new HashMap<>();
-    if (commitTime != null && declaredFields.contains(RecordParser.COMMIT_TIME_FIELD)) {
-      fields.put(RecordParser.COMMIT_TIME_FIELD, commitTime);
-    }
     row.forEach(
         (name, value) -> {
           if (declaredFields.contains(String.valueOf(name))) {

@@ -45,6 +45,11 @@ final class JsonSchemaReader implements PayloadReader {
     return connectSchema == null ? value : ConnectJson.convertValue(connectSchema, value);
   }
 
+  @Override
+  public Map<String, ColumnSchema> describeColumns(boolean isWhole) {
+    return connectSchema == null ? Map.of() : ConnectJson.describeColumns(connectSchema, isWhole);
+  }
+
   /**
    * Checks the schema's rules for {@code fields} at {@code path}, recursively. {@code inlineTags}
    * maps each top-level field to its own tags and those of its nested fields.

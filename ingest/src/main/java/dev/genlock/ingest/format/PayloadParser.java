@@ -20,7 +20,17 @@ final class PayloadParser {
   private static final int HEADER_SIZE = 5;
   static final int MAX_CACHED_SCHEMA_COUNT = 1000;
 
-  record CachedSchema(int id, RecordFormat format, boolean hasDebeziumType, PayloadReader reader) {}
+  record CachedSchema(
+      int id,
+      RecordFormat format,
+      boolean hasDebeziumType,
+      PayloadReader reader,
+      Map<Boolean, Map<String, ColumnSchema>> describedColumns) {
+    /** Caches {@link PayloadReader#describeColumns}. */
+    Map<String, ColumnSchema> describeColumns(boolean isWhole) {
+      return describedColumns.computeIfAbsent(isWhole, reader::describeColumns);
+    }
+  }
 
   private final String subject;
   private final @Nullable SchemaLookup registry;
@@ -61,7 +71,8 @@ final class PayloadParser {
               id,
               registered.format(),
               registered.text().contains("\"io.debezium."),
-              createReader(id, registered));
+              createReader(id, registered),
+              new HashMap<>());
       if (schemas.size() == MAX_CACHED_SCHEMA_COUNT) {
         schemas.clear();
       }

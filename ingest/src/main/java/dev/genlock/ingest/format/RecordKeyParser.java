@@ -30,6 +30,15 @@ public final class RecordKeyParser {
   /** A row's record key names the key fields, but has the values of another entity. */
   private static final int NAMES_EXCLUDED = 8;
 
+  /** A row has had a record key. */
+  private static final int HAS_ROW = 16;
+
+  /** Before that, a delete's key was read as text, as a bare JSON value, or alike as both. */
+  private static final int ASSUMED_TEXT = 32;
+
+  private static final int ASSUMED_STRUCTURED = 64;
+  private static final int ASSUMED_EITHER = 128;
+
   /** A row's key has a part that is 0 or empty. It is shifted left by the index of that part. */
   private static final int ZERO_PART = 1 << 8;
 
@@ -71,8 +80,10 @@ public final class RecordKeyParser {
   /**
    * Compares the two keys of a row. In a change stream they must be equal, because the database
    * reports the end of an entity's row only under its record key.
+   *
+   * @return false if this is the first row, and excludes the reading of an earlier delete's key
    */
-  public void observeRow(byte @Nullable [] recordKey, byte[] entityKey) {
+  public boolean observeRow(byte @Nullable [] recordKey, byte[] entityKey) {
     int exclusions = recordKey == null ? 0 : findExclusions(recordKey, entityKey);
     if (isChangeStream) {
       if (recordKey == null || isForeign(observations | exclusions)) {
@@ -81,6 +92,13 @@ public final class RecordKeyParser {
       observations |= findZeroParts(entityKey);
     }
     observations |= exclusions;
+    if (recordKey == null || (observations & HAS_ROW) != 0) {
+      return true;
+    }
+    observations |= HAS_ROW;
+    return !(hasObservation(ASSUMED_TEXT) && hasObservation(TEXT_EXCLUDED))
+        && !(hasObservation(ASSUMED_STRUCTURED) && hasObservation(STRUCTURED_EXCLUDED))
+        && !(hasObservation(ASSUMED_EITHER) && hasForeignKeys());
   }
 
   /** Returns whether the rows' record keys are not all their entity keys, in one encoding. */
@@ -113,8 +131,10 @@ public final class RecordKeyParser {
           "the record key is one value of %s as text and another as JSON; set --key-format to text or json"
               .formatted(keyFields));
     } else if (structuredKey != null) {
+      recordAssumption(textKey == null ? ASSUMED_STRUCTURED : ASSUMED_EITHER);
       return structuredKey;
     } else if (textKey != null) {
+      recordAssumption(ASSUMED_TEXT);
       return textKey;
     }
     throw isChangeStream
@@ -124,6 +144,10 @@ public final class RecordKeyParser {
                     + " keys than that. Make the producer send such keys. To continue, skip this"
                     + " record, or set --key-format to text or json if its key is right")
                 .formatted(keyFields));
+  }
+
+  private void recordAssumption(int bit) {
+    observations |= (observations & HAS_ROW) == 0 ? bit : 0;
   }
 
   /** Returns the bits of the readings under which {@code recordKey} is not {@code entityKey}. */

@@ -48,8 +48,7 @@ public final class RecordParser {
     };
   }
 
-  /** Returns the row, or null for a change event that deletes the record's key. */
-  public @Nullable ParsedRow parseValue(byte[] bytes) {
+  public ParsedRow parseValue(byte[] bytes) {
     PayloadParser.CachedSchema schema = payloadParser.findSchema(bytes);
     if (schema == null && format != RecordFormat.JSON) {
       throw invalidArgument("the value does not start with a zero byte and a schema id");
@@ -58,7 +57,7 @@ public final class RecordParser {
           "schema %d is %s, but --format is %s".formatted(schema.id(), schema.format(), format));
     }
     if (fieldSelector instanceof DebeziumEnvelope envelope) {
-      return envelope.extractRow(payloadParser.parsePayload(bytes, schema), schema != null);
+      return envelope.extractRow(payloadParser.parsePayload(bytes, schema), schema);
     }
     if (!(parsePlainValue(bytes, schema) instanceof Map<?, ?> object)) {
       throw invalidArgument(
@@ -68,7 +67,7 @@ public final class RecordParser {
     }
     Map<String, @Nullable Object> fields = HashMap.newHashMap(object.size() + 2);
     object.forEach((name, value) -> fields.put(String.valueOf(name), value));
-    return new ParsedRow(fields, schema != null, false, false);
+    return new ParsedRow(fields, schema != null, null);
   }
 
   private @Nullable Object parsePlainValue(

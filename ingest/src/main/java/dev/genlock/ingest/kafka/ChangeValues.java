@@ -54,7 +54,7 @@ final class ChangeValues {
   private ChangeValues() {}
 
   /** Converts the fields of {@code row}, or throws INVALID_ARGUMENT. */
-  static void convertFields(SourceDefinition source, ParsedRow row, boolean acceptsEmptyValues) {
+  static void convertFields(SourceDefinition source, ParsedRow row) {
     Map<String, @Nullable Object> fields = row.fields();
     for (ColumnDefinition column : source.columns()) {
       Object value = fields.get(column.name());
@@ -66,13 +66,6 @@ final class ChangeValues {
         } else if (value != null) {
           fields.put(
               column.name(), convertValue(column.type().getElementType(), value, row.hasSchema()));
-        } else if (row.mayOmitValues()
-            && !acceptsEmptyValues
-            && isPlaceholderMissing(column.type())) {
-          throw invalidArgument(
-              "the array is null, which Debezium also sends for a large one that an update left"
-                  + " unchanged. "
-                  + REPLICA_IDENTITY_HINT);
         }
       } catch (GenlockException error) {
         throw error.withContext("field " + column.name());
@@ -88,15 +81,6 @@ final class ChangeValues {
           .withContext("field " + timeField);
     }
     fields.put(timeField, removeZoneOfDate(time));
-  }
-
-  /**
-   * Debezium has none for arrays of real, double precision, numeric, smallint, bool or timestamp.
-   */
-  private static boolean isPlaceholderMissing(ValueType type) {
-    return type.isList()
-        && type.getElementType() != ValueType.STRING
-        && type.getElementType() != ValueType.BYTES;
   }
 
   private static boolean isPlaceholder(@Nullable Object value) {

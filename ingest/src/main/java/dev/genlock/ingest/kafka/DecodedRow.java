@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param isDatedByTimestamp whether the record has no event time of its own, so that its Kafka
  *     timestamp stands in for it
  * @param orderMicros the time by which the row is ordered instead of its event time, or null
- * @param startsSnapshot whether it is the first row of a change stream's snapshot
+ * @param change null unless the record's value is a change event
+ * @param refutesEarlierDeletes see {@link dev.genlock.ingest.format.RecordKeyParser#observeRow}
  */
 @SuppressWarnings("ArrayRecordComponent")
 record DecodedRow(
@@ -22,7 +23,8 @@ record DecodedRow(
     boolean hasCreatedTime,
     boolean isDatedByTimestamp,
     @Nullable Long orderMicros,
-    boolean startsSnapshot) {
+    @Nullable ChangeStep change,
+    boolean refutesEarlierDeletes) {
   long getEventMicros() {
     return RowHeader.getEventTimeMicros(bytes, 0);
   }

@@ -112,6 +112,11 @@ final class PartitionCursor {
         maxRecordMillis);
   }
 
+  /** Returns whether the written records all have timestamps before {@code millis}, and exist. */
+  boolean endsBefore(long millis) {
+    return maxRecordMillis > 0 && maxRecordMillis < millis;
+  }
+
   @Nullable LogTruncation getTruncation() {
     return truncation;
   }

@@ -16,6 +16,7 @@ import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.AmbiguousRecordException;
+import dev.genlock.ingest.format.ChangeEvent;
 import dev.genlock.ingest.format.ChangeStreamDetector;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.ParsedRow;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordDecoder {
   private static final String REVISION_HEADER = "genlock-revision";
   private static final String DEBEZIUM_HEADER = "__debezium.context.connectorName";
+  private static final String OLD_KEY_HEADER = "__debezium.oldkey";
 
   private final SourceGeneration source;
   private final IngestSettings settings;
@@ -51,6 +53,7 @@ final class RecordDecoder {
   private final List<String> timestampFields = new ArrayList<>();
   private final RecordParser parser;
   private final RecordKeyParser keyParser;
+  private final SubstitutionCheck substitutionCheck;
 
   RecordDecoder(SourceGeneration source, IngestSettings settings, @Nullable SchemaLookup registry) {
     this.source = source;
@@ -81,6 +84,7 @@ final class RecordDecoder {
     parser =
         new RecordParser(
             settings.topic(), settings.format(), settings.envelope(), registry, knownFields);
+    substitutionCheck = new SubstitutionCheck(definition, settings);
     keyParser =
         new RecordKeyParser(
             settings.topic(), keyCodec, settings.keyFormat(), settings.envelope(), registry);
@@ -112,12 +116,13 @@ final class RecordDecoder {
 
   /** Returns what earlier records have shown, as bits that checkpoints store. 0 is nothing. */
   int getState() {
-    return keyParser.getObservations();
+    return keyParser.getObservations() | substitutionCheck.getState();
   }
 
   /** Restores {@code state}, a result of {@link #getState}. */
   void restoreState(int state) {
-    keyParser.setObservations(state);
+    keyParser.setObservations(state & ~SubstitutionCheck.STATE_MASK);
+    substitutionCheck.restoreState(state & SubstitutionCheck.STATE_MASK);
   }
 
   /**
@@ -138,29 +143,38 @@ final class RecordDecoder {
 
   private DecodedRow decodeRow(ConsumerRecord<byte[], byte[]> record, @Nullable Long orderMicros) {
     checkRevision(record);
-    ParsedRow row = record.value() == null ? null : parser.parseValue(record.value());
-    if (row == null) {
-      return decodeDelete(record, orderMicros);
+    if (record.value() == null) {
+      return decodeDelete(record, orderMicros, null);
     }
+    ParsedRow row = parser.parseValue(record.value());
     Map<String, @Nullable Object> fields = row.fields();
+    ChangeEvent change = row.change();
+    ChangeStep step =
+        change == null
+            ? null
+            : ChangeStep.create(change, fields, source.definition().timestampField());
+    if (change != null && change.operation() == ChangeEvent.Operation.DELETE) {
+      substitutionCheck.checkEvent(change, fields, false);
+      return decodeDelete(record, orderMicros, step);
+    }
     requireColumns(fields);
     if (source.definition().isEventSource()) {
       return decodeEvent(fields);
     }
     byte[] key = encodeKey(fields);
-    if (settings.envelope() == Envelope.DEBEZIUM) {
-      ChangeValues.convertFields(
-          source.definition(), row, settings.overrides().acceptsEmptyValues());
+    if (change != null) {
+      substitutionCheck.checkEvent(
+          change, fields, record.headers().lastHeader(OLD_KEY_HEADER) != null);
+      ChangeValues.convertFields(source.definition(), row);
     }
-    byte[] bytes = encodeRow(fields);
-    keyParser.observeRow(record.key(), key);
     return new DecodedRow(
         key,
-        bytes,
+        encodeRow(fields),
         fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null,
         false,
         orderMicros,
-        row.startsSnapshot());
+        step,
+        !keyParser.observeRow(record.key(), key));
   }
 
   /**
@@ -187,12 +201,20 @@ final class RecordDecoder {
       throw omitValue(error);
     }
     return new DecodedRow(
-        key, bytes, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null, false, null, false);
+        key,
+        bytes,
+        fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null,
+        false,
+        null,
+        null,
+        false);
   }
 
   /** Returns the delete of the record's key, dated at the record's timestamp. */
   private DecodedRow decodeDelete(
-      ConsumerRecord<byte[], byte[]> record, @Nullable Long orderMicros) {
+      ConsumerRecord<byte[], byte[]> record,
+      @Nullable Long orderMicros,
+      @Nullable ChangeStep step) {
     if (source.definition().isEventSource()) {
       throw new AmbiguousRecordException(
           "the record has no value, so it names no event of %s. Make the producer retract an event with _delete, its keys, its time and its id."
@@ -213,7 +235,7 @@ final class RecordDecoder {
     Map<String, @Nullable Object> fields = new HashMap<>();
     fields.put(source.definition().timestampField(), getTimestamp(record));
     fields.put(SourceRowEncoder.DELETE_FIELD, true);
-    return new DecodedRow(key, encodeRow(fields), false, true, orderMicros, false);
+    return new DecodedRow(key, encodeRow(fields), false, true, orderMicros, step, false);
   }
 
   private static Instant getTimestamp(ConsumerRecord<byte[], byte[]> record) {

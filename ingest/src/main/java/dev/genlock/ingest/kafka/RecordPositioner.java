@@ -50,15 +50,20 @@ final class RecordPositioner {
             && !row.isOrderedByTimestamp()
             && !hasEvents
             && row.getEventMicros() % 1000 == 0;
-    return StreamOrigin.markRow(
-        row.bytes(),
-        row.bytes().length,
-        resemblesRecordWithoutValue
-            ? Timestamps.roundUpToEndOfMillisecond(row.getEventMicros())
-            : row.getOrderMicros(),
-        computeTieValue(record, row, partitionTag),
-        record.offset(),
-        partitionTag);
+    byte[] bytes =
+        StreamOrigin.markRow(
+            row.bytes(),
+            row.bytes().length,
+            resemblesRecordWithoutValue
+                ? Timestamps.roundUpToEndOfMillisecond(row.getEventMicros())
+                : row.getOrderMicros(),
+            computeTieValue(record, row, partitionTag),
+            record.offset(),
+            partitionTag);
+    if (row.change() != null && row.change().isDatedBySnapshot()) {
+      StreamOrigin.markSnapshotTime(bytes);
+    }
+    return bytes;
   }
 
   private int selectPartitionTag(ConsumerRecord<byte[], byte[]> record) {

@@ -8,15 +8,17 @@ import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.UnknownSchemaException;
 import dev.genlock.ingest.kafka.ParallelDecoder.PreparedRecord;
 import dev.genlock.ingest.kafka.RecordStopException.Progress;
+import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides the outcome of each record: it is written, skipped or rejected, or the ingester stops.
- * Records of different partitions do not depend on each other. Not thread-safe.
+ * Not thread-safe.
  */
 final class RecordProcessor {
   private static final Logger LOG = LoggerFactory.getLogger(RecordProcessor.class);
@@ -27,13 +29,17 @@ final class RecordProcessor {
   private final RecordPositioner positioner;
   private final BlockPipeline pipeline;
   private final IntervalTracker interval;
+  private final List<PartitionCursor> cursors;
+  private final DeferredKeyTracker deferredKeys = new DeferredKeyTracker();
   private long consecutiveRejectionCount;
 
   RecordProcessor(
       IngestContext context,
       RecordPositioner positioner,
       BlockPipeline pipeline,
-      IntervalTracker interval) {
+      IntervalTracker interval,
+      List<PartitionCursor> cursors) {
+    this.cursors = cursors;
     this.context = context;
     this.positioner = positioner;
     this.pipeline = pipeline;
@@ -87,20 +93,47 @@ final class RecordProcessor {
               .formatted(settings.source().name()),
           Progress.UP_TO_RECORD);
     }
-    if (row.startsSnapshot() && cursor.hasRow()) {
+    if (row.change() != null && row.change().startsSnapshot() && followsEarlierRecord(record)) {
       interval.recordLoss(
           record.partition(),
           "the connector began another snapshot at offset %d, which omits the deletes since its last change"
               .formatted(record.offset()));
     }
     consecutiveRejectionCount = 0;
+    if (row.orderMicros() != null && deferredKeys.observeChange(row)) {
+      interval.recordLoss(
+          record.partition(),
+          ("the delete at offset %d follows the row that took over its key, so the table's key is"
+                  + " deferrable and other such deletes may have removed live rows; make the key NOT DEFERRABLE")
+              .formatted(record.offset()));
+      return;
+    }
     pipeline.addRecord(cursor.observeRow(record, row, bytes));
+  }
+
+  /** Takes a record that an earlier process has saved, which the consumer has fetched again. */
+  void observeSavedRecord(PreparedRecord prepared) {
+    if (prepared.row() != null && prepared.row().orderMicros() != null) {
+      deferredKeys.observeChange(prepared.row());
+    }
+  }
+
+  /** Returns whether the topic had a record before the change {@code record}, whoever saved it. */
+  private boolean followsEarlierRecord(ConsumerRecord<byte[], byte[]> record) {
+    return record.offset() > 0
+        || (record.timestampType() == TimestampType.CREATE_TIME
+            && cursors.stream().anyMatch(cursor -> cursor.endsBefore(record.timestamp())));
   }
 
   private @Nullable DecodedRow decodeRecord(PreparedRecord prepared) {
     DecodedRow row = context.decoder().decodeRecord(prepared);
     if (row == null) {
       return null;
+    }
+    if (row.refutesEarlierDeletes()) {
+      interval.recordLoss(
+          prepared.record().partition(),
+          "the deletes before the first row named no entity, as the record key of that row shows");
     }
     long timeMicros = Math.max(row.getEventMicros(), row.getOrderMicros());
     long clusterMicros = context.clock().awaitClusterMicros(timeMicros);

@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
  *     from one partition to another, so that they order a retraction in all groupings
  * @param acceptsDeletesOlderThanRow whether a record without a value may lose to an earlier record
  *     whose event time is after its timestamp
+ * @param acceptsColumnDefaults whether a change event's value that equals its column's default is
+ *     the table's value, and not Kafka Connect's substitute for a null
  */
 public record StopOverrides(
     Set<RecordId> skippedRecords,
@@ -27,9 +29,10 @@ public record StopOverrides(
     boolean replaysOldOffsets,
     boolean acceptsEmptyValues,
     boolean acceptsRetractionsByTimestamp,
-    boolean acceptsDeletesOlderThanRow) {
+    boolean acceptsDeletesOlderThanRow,
+    boolean acceptsColumnDefaults) {
   public static final StopOverrides NONE =
-      new StopOverrides(Set.of(), false, false, false, false, false, false);
+      new StopOverrides(Set.of(), false, false, false, false, false, false, false);
 
   /** One record of the topic. */
   public record RecordId(int partition, long offset) {

@@ -64,7 +64,7 @@ final class TopicPass {
     EarlierOrders earlierOrders =
         new EarlierOrders(context, tieOrder, topic, cursors, state.interval().firstStartMicros());
     pipeline = new BlockPipeline(context, new OrderCheck(context, tieOrder, earlierOrders));
-    processor = new RecordProcessor(context, positioner, pipeline, interval);
+    processor = new RecordProcessor(context, positioner, pipeline, interval, cursors);
   }
 
   private void createCursors(List<Partition> saved, TieOrder savedOrder) {
@@ -256,7 +256,9 @@ final class TopicPass {
         skipTo(record.partition(), record.offset());
         processor.processRecord(prepared, cursor);
         cursor.advancePastRecord(record.offset(), leaderEpoch);
-      } else if (!cursor.checkRereadRecord(leaderEpoch)) {
+      } else if (cursor.checkRereadRecord(leaderEpoch)) {
+        processor.observeSavedRecord(prepared);
+      } else {
         return false;
       }
     }

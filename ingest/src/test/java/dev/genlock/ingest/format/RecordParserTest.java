@@ -279,6 +279,42 @@ class RecordParserTest {
         frame(3, delete.replace('\'', '"').getBytes(UTF_8)));
   }
 
+  @Test
+  void registeredSchemaDescribesTheColumnsOfAChange() {
+    String avro =
+        """
+        {'type':'record','name':'Value','fields':[
+          {'name':'day','type':[{'type':'int','connect.name':'io.debezium.time.Date'},'null'],'default':2},
+          {'name':'bits','type':['null',{'type':'bytes','connect.name':'io.debezium.data.Bits'}],'default':null}]}
+        """;
+    String json =
+        """
+        {'properties':{
+          'day':{'oneOf':[{'type':'null'},{'title':'io.debezium.time.Date','default':2}]},
+          'bits':{'oneOf':[{'type':'null'},{'title':'io.debezium.data.Bits'}]}}}
+        """;
+    replies.put("/schemas/ids/3", Map.of("schema", avro.replace('\'', '"')));
+    replies.put("/schemas/ids/4", Map.of("schemaType", "JSON", "schema", json.replace('\'', '"')));
+
+    Map.of(
+            RecordFormat.AVRO, frame(3, new byte[] {0, 4, 0}),
+            RecordFormat.JSON, frame(4, "{\"day\":2}".getBytes(UTF_8)))
+        .forEach(
+            (format, value) ->
+                assertThat(
+                        new RecordParser(
+                                "orders", format, Envelope.DEBEZIUM, registry, Set.of("day"))
+                            .parseValue(value)
+                            .change()
+                            .columns())
+                    .isEqualTo(
+                        Map.of(
+                            "day",
+                                new ColumnSchema(
+                                    true, LocalDate.of(1970, 1, 3), "io.debezium.time.Date", false),
+                            "bits", new ColumnSchema(true, null, "io.debezium.data.Bits", false))));
+  }
+
   private void assertChanges(RecordFormat format, byte[] insert, byte[] delete) {
     Set<String> fields = Set.of("time", "day", "price", "commit_time");
     RecordParser parser = new RecordParser("orders", format, Envelope.DEBEZIUM, registry, fields);
@@ -290,7 +326,8 @@ class RecordParserTest {
                 "day", LocalDate.of(1970, 1, 3),
                 "price", new BigDecimal("1.5"),
                 "commit_time", Instant.ofEpochMilli(4)));
-    assertThat(parser.parseValue(delete)).isNull();
+    assertThat(parser.parseValue(delete).change().operation())
+        .isEqualTo(ChangeEvent.Operation.DELETE);
   }
 
   @Test

@@ -41,6 +41,7 @@ class ChangeStreamTest {
   private ValueType valueType = ValueType.INT64;
   private String timestampField = "time";
   private boolean acceptsEmptyValues;
+  private boolean acceptsColumnDefaults;
 
   @ParameterizedTest
   @ValueSource(
@@ -231,17 +232,92 @@ class ChangeStreamTest {
         "REPLICA IDENTITY FULL");
   }
 
-  /** Debezium has no placeholder for an unchanged large array of floats, and sends null. */
-  @Test
-  void nullArrayOfAnUpdateNeedsTheOldRow() {
-    valueType = ValueType.LIST_FLOAT32;
-    String event = "{'before':%s,'after':{" + ROW_FIELDS + "null},'source':{},'op':'%s'}";
+  /** Debezium sends null for an unchanged large array of floats or enums, and for a bit string. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          list<float32> | 'type':'array'                 | [1.5]
+          list<string>  | 'type':'array'                 | ['thai']
+          bytes         | 'name':'io.debezium.data.Bits' | 'qg=='
+          string        | 'name':'io.debezium.data.Bits' | 'qg=='
+          """)
+  void nullOfAnUpdateNeedsTheOldValueOrAFullIdentity(String type, String schema, String value) {
+    valueType = ValueType.parse(type);
+    String oldRow = "{" + ROW_FIELDS + value + "}";
+    String keyOnlyUpdate = formatEvent(schema, "u", KEY, "null");
+    ConsumerRecord<byte[], byte[]> keyChange =
+        createRecord(KEY, formatEvent(schema, "c", "null", "null"));
+    keyChange.headers().add("__debezium.oldkey", encodeJson("{'id':1}"));
 
-    assertStops(KEY, event.formatted("null", "u"), "REPLICA IDENTITY FULL");
-    assertThat(decodeRecord(KEY, event.formatted("{'id':2}", "u")).isDelete()).isFalse();
-    assertThat(decodeRecord(KEY, event.formatted("null", "c")).isDelete()).isFalse();
-    valueType = ValueType.LIST_STRING;
-    assertThat(decodeRecord(KEY, event.formatted("null", "u")).isDelete()).isFalse();
+    assertStops(KEY, formatEvent(schema, "u", "null", "null"), "REPLICA IDENTITY FULL");
+    assertStops(KEY, keyOnlyUpdate, "REPLICA IDENTITY FULL");
+    assertThatThrownBy(() -> createDecoder().decodeRecord(keyChange))
+        .hasMessageContaining("REPLICA IDENTITY FULL");
+    assertThat(decodeRecord(KEY, formatEvent(schema, "c", "null", "null")).isDelete()).isFalse();
+
+    RecordDecoder first = createDecoder();
+    first.decodeRecord(createRecord(KEY, formatEvent(schema, "u", oldRow, "null")));
+    RecordDecoder decoder = createDecoder();
+    decoder.restoreState(first.getState());
+    assertThat(decoder.decodeRecord(createRecord(KEY, keyOnlyUpdate)).isDelete()).isFalse();
+    assertThat(decoder.decodeRecord(keyChange).isDelete()).isFalse();
+    ConsumerRecord<byte[], byte[]> afterAlter =
+        createRecord(KEY, formatEvent(schema, "u", "null", "null"));
+    assertThatThrownBy(() -> decoder.decodeRecord(afterAlter))
+        .hasMessageContaining("REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  void nullBytesAreRealIfTheSchemaShowsNoBitString() {
+    valueType = ValueType.BYTES;
+
+    assertThat(decodeRecord(KEY, formatEvent("'type':'bytes'", "u", "null", "null")).isDelete())
+        .isFalse();
+    assertStops(KEY, "{" + ROW_FIELDS + "null}", "REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  void hexadecimalBytesStopTheNode() {
+    valueType = ValueType.BYTES;
+
+    assertStops(KEY, formatEvent("'type':'string'", "c", "null", "'c4ca'"), "binary.handling.mode");
+    assertThat(decodeRecord(KEY, formatEvent("'type':'bytes'", "c", "null", "'c4ca'")).isDelete())
+        .isFalse();
+  }
+
+  @Test
+  void defaultOfANullableColumnNeedsProofThatNullsAreKept() {
+    String schema = "'type':'int64','default':5";
+    String event = formatEvent(schema, "u", "null", "5");
+
+    assertStops(KEY, event, "replace.null.with.default=false");
+    assertThat(getValue(decodeRecord(KEY, formatEvent(schema, "u", "null", "6")))).isEqualTo(6L);
+    assertThat(getValue(decodeRecord(KEY, event.replace("'optional':true", "'optional':false"))))
+        .isEqualTo(5L);
+    assertThat(getValue(decodeRecord(KEY, event.replace("'snapshot':'false'", "'snapshot':null"))))
+        .isEqualTo(5L);
+    RecordDecoder decoder = createDecoder();
+    decoder.decodeRecord(createRecord(KEY, formatEvent(schema, "u", "null", "null")));
+    assertThat(getValue(decoder.decodeRecord(createRecord(KEY, event)))).isEqualTo(5L);
+    acceptsColumnDefaults = true;
+    assertThat(getValue(decodeRecord(KEY, event))).isEqualTo(5L);
+  }
+
+  @Test
+  void onlyASnapshotRowWithTheCommitTimeIsDatedByItsSnapshot() {
+    String snapshotRow = formatEvent("'type':'int64'", "r", "null", "7");
+    assertThat(decodeRecord(KEY, snapshotRow).change().isDatedBySnapshot()).isFalse();
+    timestampField = "commit_time";
+
+    assertThat(decodeRecord(KEY, snapshotRow).change().isDatedBySnapshot()).isTrue();
+    assertThat(
+            decodeRecord(KEY, snapshotRow.replace("'op':'r'", "'op':'u'"))
+                .change()
+                .isDatedBySnapshot())
+        .isFalse();
   }
 
   @Test
@@ -270,6 +346,13 @@ class ChangeStreamTest {
     assertStops(KEY, "{'after':null,'source':{},'op':'u'}", "field after");
     assertStops(KEY, "{'id':2,'time':5}", "field value");
     assertStops(KEY, "{", "invalid JSON");
+  }
+
+  /** Returns a whole event, whose optional column has {@code schema} and the new {@code value}. */
+  private static String formatEvent(String schema, String operation, String oldRow, String value) {
+    return ("{'schema':{'fields':[{'field':'after','fields':[{'field':'value','optional':true,%s}]}]},"
+            + "'payload':{'op':'%s','source':{'snapshot':'false','ts_us':5},'before':%s,'after':{%s%s}}}")
+        .formatted(schema, operation, oldRow, ROW_FIELDS, value);
   }
 
   private void assertStops(String key, @Nullable String value, String expectedText) {
@@ -317,7 +400,15 @@ class ChangeStreamTest {
             MissingRevisionPolicy.STOP,
             null,
             envelope,
-            new StopOverrides(Set.of(), false, false, false, acceptsEmptyValues, false, false));
+            new StopOverrides(
+                Set.of(),
+                false,
+                false,
+                false,
+                acceptsEmptyValues,
+                false,
+                false,
+                acceptsColumnDefaults));
     return new RecordDecoder(
         new SourceGeneration(5, 1, "", createSource(), 1, List.of(), Map.of()), settings, null);
   }

@@ -129,7 +129,8 @@ class IngestModelTest {
       generation.setTieOrder(tieOrder);
       // Rows of a compacted topic are never late, so no stop is expected there.
       overrides =
-          new StopOverrides(Set.of(), false, !isCompacted, false, false, false, !isCompacted);
+          new StopOverrides(
+              Set.of(), false, !isCompacted, false, false, false, !isCompacted, false);
     }
 
     void runSteps() {

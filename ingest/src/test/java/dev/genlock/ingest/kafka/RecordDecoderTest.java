@@ -205,7 +205,7 @@ class RecordDecoderTest {
 
   @Test
   void movedEventWithALaterTimestampSupersedesAnAcceptedRetraction() {
-    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false);
+    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false);
 
     assertThat(computeZonePosition(TieOrder.TIMESTAMP, "b", false, 1, 0, 6))
         .isGreaterThan(computeZonePosition(TieOrder.TIMESTAMP, "a", true, 0, 9, 5));

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureIndex;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowProjector;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.kafka.StopOverrides.RecordId;
 import dev.genlock.protocol.codec.MessageCodec;
@@ -185,6 +190,77 @@ class RecordOrderTest extends IngestFixture {
     assertThat(getCheckpoint().sinceMicros()).isGreaterThan(snapshotMicros);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void snapshotIsALossAlsoIfThisWriterHasSavedNoRowOfItsPartition(int partition) {
+    envelope = Envelope.DEBEZIUM;
+    topic.growTo(2);
+    String event = "{\"op\": \"r\", \"source\": {\"snapshot\": \"%s\"}, \"after\": %s}";
+    topic.append(0, MILLIS, "a", event.formatted("first", formatRow("a", MICROS, 1)));
+    startTime = Instant.ofEpochMilli(MILLIS + 1 - partition);
+    runNode();
+    long snapshotMicros = nowMicros;
+
+    topic.append(partition, MILLIS + 9, "b", event.formatted("first", formatRow("b", MICROS, 1)));
+    runNode();
+
+    assertThat(getCheckpoint().sinceMicros()).isGreaterThan(snapshotMicros);
+  }
+
+  /** Key a gets the row with 10, and then either the row with 20 or that same row leaves it. */
+  @ParameterizedTest
+  @CsvSource({"20,false", "20,true", "10,false"})
+  void deleteOfTheRowThatGaveUpADeferrableKeyKeepsItsNewRow(long deletedValue, boolean restarts) {
+    envelope = Envelope.DEBEZIUM;
+    String event =
+        ("{'schema':{'fields':[{'field':'after','fields':[{'field':'value','optional':true}]}]},"
+                + "'payload':{'op':'%s','source':{'txId':7,'lsn':%d},'before':%s,'after':%s}}")
+            .replace('\'', '"');
+    topic.append(0, MILLIS, "a", event.formatted("c", 1, null, formatRow("a", MICROS, 10)));
+    if (restarts) {
+      runNode();
+    }
+    topic.append(
+        0, MILLIS, "a", event.formatted("d", 2, formatRow("a", MICROS, deletedValue), null));
+    sendDelete("a", MILLIS);
+
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(deletedValue == 10 ? null : (Long) 10L);
+    assertThat(getCheckpoint().sinceMicros() > START_MICROS).isEqualTo(deletedValue != 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Struct{id=%s},true", "%s,false"})
+  void deleteWhoseKeyTheFirstRowRefutesIsALoss(String keyFormat, boolean isLoss) {
+    sendDelete(keyFormat.formatted("a"), MILLIS);
+    runNode();
+    topic.append(0, MILLIS, keyFormat.formatted("b"), formatRow("b", MICROS, 1));
+
+    runNode();
+
+    assertThat(getCheckpoint().sinceMicros() > START_MICROS).isEqualTo(isLoss);
+  }
+
+  @Test
+  void erasureCoversALaterSnapshotRowThatHasNoTimeOfItsOwn() {
+    Erasure erasure =
+        new Erasure(1, 1, MICROS - 3_600_000_000L, "store", new byte[0], new byte[0], true);
+    sendRow("a", MICROS, 1);
+    runNode();
+    byte[] row = generation.findRow("a").clone();
+    assertThat(ErasureIndex.isErased(erasure, row, 0, row.length)).isFalse();
+
+    StreamOrigin.markSnapshotTime(row);
+
+    RowLayout.of(MemoryGeneration.DEFINITION).validate(row, 0, row.length);
+    RowProjector projector =
+        new RowProjector(MemoryGeneration.DEFINITION, MemoryGeneration.DEFINITION);
+    int length = projector.apply(row, 0, row.length);
+    assertThat(ErasureIndex.isErased(erasure, projector.getOutput(), 0, length)).isTrue();
+    assertThat(ErasureIndex.findPlaceholder(erasure, row, 0, row.length)).isNull();
+  }
+
   @Test
   void changeWithAFutureEventTimeNamesTheField() {
     envelope = Envelope.DEBEZIUM;
@@ -320,7 +396,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 1", TIMESTAMP_LINE, "--ignore-created-time");
     generation.setTieOrder(TieOrder.TIMESTAMP);
-    overrides = new StopOverrides(Set.of(), true, false, false, false, false, false);
+    overrides = new StopOverrides(Set.of(), true, false, false, false, false, false, false);
     topic.append(0, MILLIS, "b", addCreatedTime(formatRow("b", MICROS, 2), MICROS));
     runNode();
 
@@ -339,7 +415,8 @@ class RecordOrderTest extends IngestFixture {
     assertThat(metrics.rejectedRecords().count()).isEqualTo(1);
     long stopMicros = nowMicros;
     overrides =
-        new StopOverrides(Set.of(RecordId.parse("0:2")), false, false, false, false, false, false);
+        new StopOverrides(
+            Set.of(RecordId.parse("0:2")), false, false, false, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
@@ -360,7 +437,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 2", "offset 1", "--envelope debezium", "--accept-rows-older-than-delete");
     assertThat(getCheckpoint().positions().values()).allMatch(position -> position <= 2);
-    overrides = new StopOverrides(Set.of(), false, true, false, false, false, false);
+    overrides = new StopOverrides(Set.of(), false, true, false, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isNull();
@@ -391,7 +468,7 @@ class RecordOrderTest extends IngestFixture {
     sendDelete("a", MILLIS + 100);
 
     assertStops("offset 1", "row at offset 0", "--accept-deletes-older-than-row");
-    overrides = new StopOverrides(Set.of(), false, false, false, false, false, true);
+    overrides = new StopOverrides(Set.of(), false, false, false, false, false, true, false);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
@@ -505,7 +582,7 @@ class RecordOrderTest extends IngestFixture {
     assertThat(generation.readValue("a")).isEqualTo(-1);
 
     startTime = null;
-    overrides = new StopOverrides(Set.of(), false, false, true, false, false, false);
+    overrides = new StopOverrides(Set.of(), false, false, true, false, false, false, false);
     runNode("replay");
     assertThat(generation.readValue("a")).isNull();
   }

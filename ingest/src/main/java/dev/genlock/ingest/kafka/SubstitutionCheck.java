@@ -1,0 +1,168 @@
+package dev.genlock.ingest.kafka;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.ingest.format.ChangeEvent;
+import dev.genlock.ingest.format.ChangeEvent.Operation;
+import dev.genlock.ingest.format.ColumnSchema;
+import dev.genlock.ingest.format.RecordFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a value of a change event that may stand in for another: a null for a large value that
+ * the database did not log, or a column's default for a null. Such a value counts only if the
+ * events or the operator prove the setting that excludes this. Not thread-safe.
+ */
+final class SubstitutionCheck {
+  /** The last update or delete showed {@code REPLICA IDENTITY FULL}. */
+  private static final int FULL_IDENTITY = 1 << 29;
+
+  /** An event had a null where its schema has a default. */
+  private static final int KEEPS_NULLS = 1 << 30;
+
+  static final int STATE_MASK = FULL_IDENTITY | KEEPS_NULLS;
+
+  private static final Pattern HEXADECIMAL = Pattern.compile("[0-9a-f]+");
+
+  private final SourceDefinition source;
+  private final IngestSettings settings;
+  private int state;
+
+  SubstitutionCheck(SourceDefinition source, IngestSettings settings) {
+    this.source = source;
+    this.settings = settings;
+  }
+
+  /** Returns the bits of {@link #STATE_MASK} that earlier events have shown. */
+  int getState() {
+    return state;
+  }
+
+  void restoreState(int savedState) {
+    state = savedState;
+  }
+
+  /**
+   * Returns whether the old row of {@code change} is whole. The columns of any other identity are
+   * not optional, and Debezium leaves the remaining optional ones null or at their default.
+   */
+  static boolean provesFullIdentity(ChangeEvent change) {
+    Map<String, @Nullable Object> oldRow = change.oldRow();
+    return oldRow != null
+        && change.columns().entrySet().stream()
+            .anyMatch(
+                column ->
+                    column.getValue().isOptional()
+                        && column.getValue().defaultValue() == null
+                        && oldRow.get(column.getKey()) != null);
+  }
+
+  /**
+   * Learns from {@code change}, and throws INVALID_ARGUMENT at an ambiguous one of its {@code
+   * fields}.
+   *
+   * @param changesKey whether it is the second half of an update of the key
+   */
+  void checkEvent(ChangeEvent change, Map<String, @Nullable Object> fields, boolean changesKey) {
+    observeEvent(change, fields);
+    if (change.operation() == Operation.DELETE) {
+      return;
+    }
+    boolean mayOmitValues =
+        (state & FULL_IDENTITY) == 0
+            && !settings.overrides().acceptsEmptyValues()
+            && switch (change.operation()) {
+              case UPDATE, UNKNOWN -> true;
+              case CREATE -> changesKey;
+              case SNAPSHOT, DELETE -> false;
+            };
+    for (ColumnDefinition column : source.columns()) {
+      String name = column.name();
+      ColumnSchema schema = change.columns().get(name);
+      Object value = fields.get(name);
+      if (mayOmitValues
+          && mayBeOmitted(column.type(), schema, value)
+          && (change.oldRow() == null || isEmpty(change.oldRow().get(name)))) {
+        throw invalidArgument(
+                "the value is null or empty, as Debezium also sends a large array or bit string that"
+                    + " an update left unchanged. "
+                    + ChangeValues.REPLICA_IDENTITY_HINT)
+            .withContext("field " + name);
+      } else if (column.type() == ValueType.BYTES && mayBeHexadecimal(schema, value)) {
+        throw invalidArgument(
+                "the bytes may be hexadecimal or in Base64. Set the connector's binary.handling.mode=bytes")
+            .withContext("field " + name);
+      }
+      checkDefault(name, schema, value);
+    }
+    String timeField = source.timestampField();
+    checkDefault(timeField, change.columns().get(timeField), fields.get(timeField));
+  }
+
+  private void observeEvent(ChangeEvent change, Map<String, @Nullable Object> fields) {
+    if (provesFullIdentity(change)) {
+      state |= FULL_IDENTITY;
+    } else if (change.oldRow() == null
+        && (change.operation() == Operation.UPDATE || change.operation() == Operation.UNKNOWN)) {
+      state &= ~FULL_IDENTITY;
+    }
+    if (change.keepsNulls()
+        || fields.entrySet().stream()
+            .anyMatch(
+                field ->
+                    field.getValue() == null && hasDefault(change.columns().get(field.getKey())))) {
+      state |= KEEPS_NULLS;
+    }
+  }
+
+  /**
+   * Debezium has a placeholder only for some kinds of array, which its schema does not tell apart,
+   * and none for a bit string.
+   */
+  private boolean mayBeOmitted(
+      ValueType type, @Nullable ColumnSchema schema, @Nullable Object value) {
+    return isEmpty(value)
+        && (type.isList() || (schema == null ? type == ValueType.BYTES : schema.isBitString()));
+  }
+
+  /** Protobuf cannot tell a null array from an empty one. */
+  private boolean isEmpty(@Nullable Object value) {
+    return value == null
+        || (settings.format() == RecordFormat.PROTOBUF
+            && value instanceof List<?> list
+            && list.isEmpty());
+  }
+
+  private static boolean mayBeHexadecimal(@Nullable ColumnSchema schema, @Nullable Object value) {
+    return schema != null
+        && schema.isText()
+        && value instanceof String text
+        && HEXADECIMAL.matcher(text).matches();
+  }
+
+  private void checkDefault(String name, @Nullable ColumnSchema schema, @Nullable Object value) {
+    if (schema != null
+        && hasDefault(schema)
+        && (state & KEEPS_NULLS) == 0
+        && !settings.overrides().acceptsColumnDefaults()
+        && Objects.deepEquals(value, schema.defaultValue())) {
+      throw invalidArgument(
+              "the value is the column's default, which Kafka Connect also sends for a null. Set"
+                  + " replace.null.with.default=false in the value converter and in"
+                  + " ExtractNewRecordState. If it was set already, or the column has had no nulls,"
+                  + " pass --accept-column-defaults")
+          .withContext("field " + name);
+    }
+  }
+
+  private static boolean hasDefault(@Nullable ColumnSchema schema) {
+    return schema != null && schema.isOptional() && schema.defaultValue() != null;
+  }
+}
