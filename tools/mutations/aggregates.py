@@ -83,7 +83,7 @@ MUTATIONS = [
     ),
     Mutation(
         "watermark-gap",
-        [("EventCoverage", "return gaps.isEmpty()", "return true")],
+        [("EventCoverage", "continuity.getMissingUntilMicros()", "NONE")],
         "registry",
         "EventSourceTest",
     ),

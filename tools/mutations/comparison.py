@@ -22,6 +22,18 @@ MUTATIONS = [
         "MissedKeyRuleTest",
     ),
     Mutation(
+        "dropped-grouping",
+        [("ComparisonPlanner", "new Pairing(first, substitutes)", "new Pairing(first, List.of())")],
+        "simulator",
+        "EventGateOracleTest",
+    ),
+    Mutation(
+        "declared-offsets",
+        [("MissedKeyRule", "!version.isOrderedByOffset()", "true")],
+        "store",
+        "MissedKeyRuleTest",
+    ),
+    Mutation(
         "comparison-identity",
         [("KeyGate", "!evidence.comparisons().requests().containsAll(requests)", "false")],
         "registry",

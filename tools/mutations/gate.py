@@ -11,7 +11,7 @@ MUTATIONS = [
     ),
     Mutation(
         "gate-input-start",
-        [("Continuity", "input.interval().sinceMicros() > completeMicros", "false")],
+        [("Continuity", "&& getGapEndMicros(input) > staleMicros", "&& false")],
         "registry",
         "ContinuityOracleTest",
     ),
@@ -47,7 +47,7 @@ MUTATIONS = [
     ),
     Mutation(
         "closed-pushes-keep-gap-end",
-        [("ProgressEditor", " + resumeDelayMicros,", ",")],
+        [("ProgressEditor", "interval.sinceMicros() > getCompleteMicros()", "false")],
         "registry",
         "InputContinuityTest#gapOfClosedPushes*",
     ),

@@ -254,7 +254,6 @@ class GenerationComparisonTest extends TwoGenerationFixture {
 
   @Test
   void droppedTombstoneThatBothGenerationsReceivedDeletesNoOtherKey() {
-    awaitResult(oldWriter.writeAsync(createCounts(100, 5, startTime)));
     writeBothGenerations(createCounts(0, 10, startTime));
     promoteBothGenerations();
     writeBothGenerations(List.of(Map.of("id", 9, "time", getNow(), "_delete", true)));
@@ -264,5 +263,25 @@ class GenerationComparisonTest extends TwoGenerationFixture {
     writeBothGenerations(createCounts(0, 1, getNow()));
 
     callAdmin(ROLLBACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstSnapshotMayLackKeysOnlyIfItIsTheFirstWrite(boolean followsDelete) {
+    awaitResult(oldWriter.writeAsync(createCounts(0, 10, startTime)));
+    callAdmin(createPromotion("counts@1:count"));
+    if (followsDelete) {
+      awaitResult(
+          newWriter.writeAsync(List.of(Map.of("id", 9, "time", getNow(), "_delete", true))));
+    }
+    loadSnapshot(2, 9, getNow());
+    writeBothGenerations(createCounts(0, 1, getNow()));
+    callAdmin(createPromotion("counts@2:count"));
+
+    if (followsDelete) {
+      assertRollbackIsRefused();
+    } else {
+      callAdmin(ROLLBACK);
+    }
   }
 }

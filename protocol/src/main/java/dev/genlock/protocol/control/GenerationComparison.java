@@ -1,5 +1,6 @@
 package dev.genlock.protocol.control;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param maxStalenessMicros the longest {@code max_staleness} of the views of {@code target}, or
  *     {@code Long.MAX_VALUE}. A key whose rows are both older is not missed.
  * @param declaredUntilMicros the time up to which an operator has declared {@code target} complete
- * @param exemptUntilMicros the time up to which a key that only one generation holds is not missed
- * @param historyUntilMicros null unless the snapshot of {@code other} is exempt. Then it may lack
- *     keys of {@code target}, and may hold additional keys that are dated up to this time.
+ * @param declaredOffsets by partition tag, the first record of {@code other} that follows that
+ *     declaration
+ * @param exemptUntilMicros the time up to which a key that only one generation holds is not missed.
+ *     Of an event source, it exempts only the deletes of the snapshot of {@code other}.
+ * @param historyUntilMicros null unless the snapshot of {@code other} is exempt. Then it may hold
+ *     additional keys that are dated up to this time.
+ * @param mayLackKeys whether that exempt snapshot may also lack keys of {@code target}
+ * @param originMicros the event time from which {@code target} claims to have every event
  */
 public record GenerationComparison(
     int keyspaceId,
@@ -20,8 +26,11 @@ public record GenerationComparison(
     Generation other,
     long maxStalenessMicros,
     long declaredUntilMicros,
+    Map<Integer, Long> declaredOffsets,
     long exemptUntilMicros,
-    @Nullable Long historyUntilMicros) {
+    @Nullable Long historyUntilMicros,
+    boolean mayLackKeys,
+    long originMicros) {
 
   /**
    * A source generation and its served data version.

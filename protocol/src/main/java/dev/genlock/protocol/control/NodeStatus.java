@@ -186,7 +186,9 @@ public record NodeStatus(
       List<Interval> merged = new ArrayList<>();
       for (Interval next : sorted) {
         Interval last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
-        if (last != null && next.startMicros - last.endMicros <= maxSilenceMicros) {
+        if (last != null
+            && (next.startMicros <= last.endMicros
+                || next.startMicros - last.endMicros <= maxSilenceMicros)) {
           merged.set(
               merged.size() - 1,
               new Interval(last.startMicros, Math.max(last.endMicros, next.endMicros)));

@@ -135,14 +135,17 @@ final class ContinuityStep implements CatalogStep {
         Release3Gaps.findLastGap(old, maxLagMicros, comparedNumbers),
         getLong(deliveries, "retentionChangeMicros"),
         NONE,
+        List.of(),
         historyMicros == 0 ? baseline.snapshotMicros() : historyMicros,
         getLong(deliveries, "directWriteMicros"),
+        null,
         inputs,
         new Pushes(
             Interval.merge(pushes, maxLagMicros),
             maxLagMicros,
             getLong(deliveries, "pushMicros"),
-            !covered.isEmpty() && inputs.values().stream().noneMatch(InputInterval::isStarted)));
+            !covered.isEmpty() && inputs.values().stream().noneMatch(InputInterval::isStarted),
+            null));
   }
 
   private static Baseline convertBaseline(JsonNode old) {

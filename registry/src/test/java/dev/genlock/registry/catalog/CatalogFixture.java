@@ -221,9 +221,7 @@ abstract class CatalogFixture {
   void push(int number, Instant eventTime) {
     long nowMicros = host.getClusterTimeMicros();
     saveRow(number, eventTime)
-        .getLast()
-        .activity
-        .add(new NodeStatus.Interval(nowMicros, nowMicros));
+        .forEach(rows -> rows.activity.add(new NodeStatus.Interval(nowMicros, nowMicros)));
   }
 
   /** Runs a load that lasts long enough for a poll to see its rows before the seal. */

@@ -60,6 +60,7 @@ final class ContinuityHistory extends ContinuityFixture {
   private boolean isPushing = true;
   private int minute;
   private int recoveryMinute = -1;
+  private int pushGapEndMinute = -1;
   private int declaredMinute = -1;
 
   ContinuityHistory(int seed) {
@@ -105,6 +106,9 @@ final class ContinuityHistory extends ContinuityFixture {
     advanceTime(Duration.between(getNow(), getTime(minute)));
     if (hasPushes && isPushing) {
       push(random.nextInt(1, 3));
+      int maintainedMinute =
+          Math.max(pushMinutes.length() - 1, Math.max(served.asOfMinute(), declaredMinute));
+      pushGapEndMinute = minute - maintainedMinute > MAX_LAG_MINUTES ? minute : pushGapEndMinute;
       pushMinutes.set(minute);
     }
     for (Writer writer : writers) {
@@ -249,12 +253,14 @@ final class ContinuityHistory extends ContinuityFixture {
       }
     }
     return recoveryMinute > horizon
+        || pushGapEndMinute > horizon
         || (hasPushes && findLongestPause(minute - maxStalenessMinutes + 1) > MAX_LAG_MINUTES);
   }
 
   /** Returns whether a chain of writers without a loss has read each topic up to the present. */
   private boolean isHealthy(int horizon) {
     return recoveryMinute < horizon
+        && pushGapEndMinute <= horizon
         && (!hasPushes
             || (pushMinutes.get(minute)
                 && findLongestPause(minute - maxStalenessMinutes) < MAX_LAG_MINUTES))

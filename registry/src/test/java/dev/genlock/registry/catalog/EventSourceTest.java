@@ -6,6 +6,7 @@ import static dev.genlock.core.error.ErrorCode.INVALID_ARGUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
@@ -15,6 +16,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.control.NodeMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +24,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventSourceTest extends DataVersionFixture {
   private static final String DEFINITIONS =
@@ -305,8 +310,8 @@ class EventSourceTest extends DataVersionFixture {
     }
   }
 
-  private void loadEvents(Instant since, Instant asOf) {
-    call(new AdminRequest.SealLoad("stats", 1, 1, 1, asOf, asOf, false, since));
+  private SealLoadReply loadEvents(Instant since, Instant asOf) {
+    return call(new AdminRequest.SealLoad("stats", 1, 1, 1, asOf, asOf, false, since));
   }
 
   private long openWriter(String name) {
@@ -358,5 +363,144 @@ class EventSourceTest extends DataVersionFixture {
 
   private void assertWatermark(Instant expected) {
     assertThat(Timestamps.toInstant(getWatermark().watermarkMicros())).isEqualTo(expected);
+  }
+
+  private void applyWithoutLagLimit() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: never"));
+  }
+
+  private void loadUnstatedEvent(Instant time, Instant asOf) {
+    call(new AdminRequest.SealLoad("stats", 1, 1, 1, asOf, time, false, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, false", "none, true", "required, false", "required, true"})
+  void loadThatStatesNoPeriodDatesTheHistoryByItsSeal(String initialLoad, boolean hasAsOf) {
+    call(new AdminRequest.RetireSource("stats", 1, true));
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: never\n    initial_load: " + initialLoad));
+    Instant old = getNow().minus(DAY);
+    call(new AdminRequest.SealLoad("stats", 2, 1, 1, hasAsOf ? old : null, old, false, null));
+
+    assertThat(findWatermark(getZoneGrouping(2).id()).completeSinceMicros())
+        .isEqualTo(host.getClusterTimeMicros());
+  }
+
+  @Test
+  void loadThatStatesNoPeriodNeitherMovesTheStartNorFillsAPause() {
+    Instant start = getNow();
+    pushFor(MINUTE.multipliedBy(5));
+    loadUnstatedEvent(start.minus(DAY), start.minus(MINUTE));
+    assertCompleteSince(start);
+
+    advanceTime(MINUTE.multipliedBy(10));
+    Instant resumed = getNow();
+    pushFor(MINUTE.multipliedBy(5));
+    loadUnstatedEvent(start, resumed.minus(MINUTE.multipliedBy(7)));
+    assertCompleteSince(resumed);
+  }
+
+  @Test
+  void skippedLoadLeavesWindowsIncompleteUntilItRunsWhateverIsPushed() {
+    applyWithoutLagLimit();
+    Instant now = getNow();
+    Instant skippedSince = now.minus(HOUR.multipliedBy(36));
+    Instant skippedUntil = now.minus(HOUR.multipliedBy(12));
+    loadEvents(now.minus(DAY.multipliedBy(7)), skippedSince);
+    push(1, now.minus(DAY.multipliedBy(3)));
+
+    assertThat(loadEvents(skippedUntil, now).warnings())
+        .anyMatch(warning -> warning.contains("--complete-since " + skippedSince));
+    assertCompleteSince(skippedUntil);
+
+    loadEvents(skippedSince, skippedUntil);
+    assertCompleteSince(now.minus(DAY.multipliedBy(7)));
+  }
+
+  @Test
+  void periodFromBeforeALossIsNotJoinedAgain() {
+    Instant now = getNow();
+    loadEvents(now.minus(DAY), now.minus(HOUR));
+    loadEvents(now.minus(MINUTE), now);
+    int keyspaceId = getZoneGrouping(1).keyspaceId();
+    call(
+        new AdminRequest.RecoverShard(
+            host.getImage().keyspaces().get(keyspaceId).shardIds().getFirst()));
+    advanceTime(MINUTE);
+
+    loadEvents(now.minus(HOUR), getNow());
+    assertCompleteSince(now.minus(HOUR));
+  }
+
+  @Test
+  void loadWithoutAsOfTimeMustContinueTheHistory() {
+    Instant since = getNow().minus(DAY);
+    Instant newest = getNow().minus(HOUR);
+    call(new AdminRequest.SealLoad("stats", 1, 1, 1, null, newest, false, since));
+
+    assertRefused(
+            ErrorCode.CONFLICT,
+            new AdminRequest.SealLoad("stats", 1, 1, 1, null, getNow(), false, newest.plus(MINUTE)))
+        .contains("--complete-since " + newest, "--as-of");
+    assertCompleteSince(since);
+
+    call(new AdminRequest.SealLoad("stats", 1, 1, 1, null, getNow(), false, newest));
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void declaredStartMakesNoDeadInputCurrent() {
+    Instant start = getNow();
+    saveRow(1, start);
+    checkpoint("kafka", openWriter("kafka"), start.minus(MINUTE), start);
+    advanceTime(MINUTE.multipliedBy(5));
+    call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "new", start.minus(DAY)));
+
+    assertCompleteSince(start.minus(DAY));
+    assertWatermark(start);
+    assertRefused(
+            GENERATION_NOT_MAINTAINED, createPromotion("eta", createManifest("busy@1:orders")))
+        .contains("rule 3");
+  }
+
+  @Test
+  void secondWriterOfAnInputLeavesTheHistoryToTheFirstUntilThatStops() {
+    Instant start = getNow();
+    saveRow(1, start);
+    checkpoint("kafka", openWriter("kafka"), start.minus(DAY), start);
+    advanceTime(SECOND.multipliedBy(3));
+    Instant secondStart = getNow();
+    long token = call(new AdminRequest.OpenWriter("stats", 1, "second", "kafka")).token();
+    checkpoint("second", token, secondStart, secondStart);
+
+    assertCompleteSince(start.minus(DAY));
+    assertWatermark(start);
+    advanceTime(MINUTE);
+    assertCompleteSince(secondStart);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longerWindowNamesTheReplaceLoadThatCompletesIt(boolean needsLongerRetention) {
+    replaceEvents(getNow().minus(DAY));
+    advanceTime(SECOND);
+    applyAndBackfill(
+        needsLongerRetention
+            ? DEFINITIONS.replace("8d", "40d").replace("window: 1h", "window: 30d")
+            : DEFINITIONS.replace("window: 1h", "window: 7d"));
+    String manifest = createManifest("busy@2:orders");
+    assertRefused(
+            needsLongerRetention ? GENERATION_NOT_MAINTAINED : GENERATION_NOT_READY,
+            createPromotion("eta", manifest))
+        .contains("FILES --mode replace --complete-since");
+
+    Instant since = getNow().minus(DAY.multipliedBy(35));
+    replaceEvents(since);
+    assertCompleteSince(since);
+    promote("eta", manifest);
+  }
+
+  private void replaceEvents(Instant since) {
+    int changeId = call(createReplace(1, getNow()).withCompleteSince(since)).changeId();
+    finishChange(call(new AdminRequest.SealReplace("stats", 1, changeId, 10)));
   }
 }

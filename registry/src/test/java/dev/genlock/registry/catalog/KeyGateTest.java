@@ -369,4 +369,17 @@ class KeyGateTest extends ContinuityFixture {
       assertCanRollBack();
     }
   }
+
+  @Test
+  void rerunOfALoadDoesNotHideARestatementWithOtherEntities() {
+    deploy("never", "never");
+    applyOtherEntities();
+    Instant asOf = getNow();
+    List.of(1, 2, 1, 2).forEach(number -> replace(number, asOf));
+    assertCanRollBack();
+    replace(2, asOf);
+    assertNotMaintained(KEYS_NOT_COMPARABLE, "later snapshot");
+    replace(1, asOf);
+    assertCanRollBack();
+  }
 }

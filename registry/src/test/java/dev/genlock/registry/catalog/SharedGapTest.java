@@ -62,4 +62,18 @@ class SharedGapTest extends ContinuityFixture {
     assertRefused(INVALID_ARGUMENT, new Rollback(List.of("eta"), null, null, false, true, " "));
     assertRefused(INVALID_ARGUMENT, new Rollback(List.of("eta"), null, null, false, false, "why"));
   }
+
+  @Test
+  void generationIsNotSharedIfTheActiveRouteAlsoReadsAnotherOneOfItsSource() {
+    applyAndBackfill(formatView("rating", 1, "never"));
+    replace(1, getNow());
+    apply(formatSource("initial_load: none, max_lag: 10m, revision: v2"));
+    applyAndBackfill(formatView("prep", 2, "never"));
+    push(2);
+    promote("other", createManifest("prep@3:time", "rating@1:time"));
+    advanceTime(HOUR);
+
+    assertRefused(GENERATION_NOT_MAINTAINED, createAcceptingRollback("other"))
+        .contains("--accept-shared-gap does not apply");
+  }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.store.node;
 
 import dev.genlock.protocol.control.GenerationComparison;
+import dev.genlock.store.node.StoredRow.EventVersion;
 
 /**
  * Decides from the two stored rows of a key whether the target generation misses it. The time of a
@@ -15,6 +16,38 @@ record MissedKeyRule(
     GenerationComparison request, long staleBeforeMicros, long otherExpiredBeforeMicros) {
 
   boolean isMissed(StoredRow target, StoredRow other) {
+    return other.version() != null
+        ? isEventMissed(target, other, other.version())
+        : isRowMissed(target, other) && (target.version() == null || isNeeded(target));
+  }
+
+  /**
+   * Late events and retractions are dated before their writes, and an export need not have them. So
+   * no snapshot or first write of the target exempts them.
+   */
+  private boolean isEventMissed(StoredRow target, StoredRow other, EventVersion version) {
+    if (target.isLive() == other.isLive()
+        || !isNeeded(target.isLive() ? target : other)
+        || isDeclared(other, version)) {
+      return false;
+    }
+    // The target's own retraction stands, unless the event was written again.
+    return target.isLive() || target.version() == null || version.isAfter(target.version());
+  }
+
+  private boolean isDeclared(StoredRow event, EventVersion version) {
+    return Math.max(getOtherMicros(event), version.createdMicros()) <= request.declaredUntilMicros()
+        && (!version.isOrderedByOffset()
+            || version.recordOffset()
+                < request.declaredOffsets().getOrDefault(version.partitionTag(), 0L));
+  }
+
+  /** Returns whether a complete window of the target can include {@code event}. */
+  private boolean isNeeded(StoredRow event) {
+    return event.eventMicros() >= Math.max(staleBeforeMicros, request.originMicros());
+  }
+
+  private boolean isRowMissed(StoredRow target, StoredRow other) {
     long otherMicros = getOtherMicros(other);
     long leadMillis =
         toMillis(otherMicros)
@@ -22,7 +55,7 @@ record MissedKeyRule(
     boolean isTargetLater =
         leadMillis < 0 || (leadMillis == 0 && target.isCorrection() && !other.isCorrection());
     if (isTargetLater
-        || getChangeMicros(other) <= request.declaredUntilMicros()
+        || otherMicros <= request.declaredUntilMicros()
         || Math.max(target.eventMicros(), other.eventMicros()) < staleBeforeMicros) {
       return false;
     }
@@ -39,16 +72,13 @@ record MissedKeyRule(
     return Math.max(other.orderMicros(), request.other().asOfMicros());
   }
 
-  private long getChangeMicros(StoredRow other) {
-    return Math.max(other.changeMicros(), request.other().asOfMicros());
-  }
-
   /** Returns whether a key that only one of the generations holds is not missed. */
   private boolean isExempt(StoredRow target, StoredRow other) {
     Long historyUntilMicros = request.historyUntilMicros();
-    return getChangeMicros(other) <= request.exemptUntilMicros()
+    return getOtherMicros(other) <= request.exemptUntilMicros()
         || (other.equals(StoredRow.ABSENT) && target.orderMicros() < otherExpiredBeforeMicros)
         || (historyUntilMicros != null
+            && (other.isLive() || request.mayLackKeys())
             && other.orderMicros() <= request.other().asOfMicros()
             && other.eventMicros() <= historyUntilMicros
             && !other.isCorrection());

@@ -2,8 +2,10 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.store.table.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +14,42 @@ import org.jspecify.annotations.Nullable;
  *
  * @param orderMicros the time by which the row is ordered, or {@code Long.MIN_VALUE} without a row
  * @param eventMicros the served event time, or {@code Long.MIN_VALUE} for a tombstone or no row
- * @param changeMicros the time that baselines and declarations must reach to cover the row. For an
- *     event it is at least the created time, because late events and retractions are dated earlier.
+ * @param version null unless its key is an {@link EventKey}
  */
-record StoredRow(long orderMicros, long eventMicros, boolean isCorrection, long changeMicros) {
+record StoredRow(
+    long orderMicros, long eventMicros, boolean isCorrection, @Nullable EventVersion version) {
   static final StoredRow ABSENT = new StoredRow(Long.MIN_VALUE, Long.MIN_VALUE, false);
 
+  /**
+   * What the row of an event tells of when it was written.
+   *
+   * @param createdMicros its created time or record timestamp, or 0 if it has neither
+   * @param partitionTag with {@code recordOffset}, the position of a record that offsets order
+   */
+  record EventVersion(long createdMicros, int partitionTag, long recordOffset) {
+    static EventVersion read(byte[] row, int length) {
+      return StreamOrigin.isPresent(row, 0)
+          ? new EventVersion(
+              StreamOrigin.getTieValue(row, 0, length),
+              StreamOrigin.getPartitionTag(row, 0),
+              StreamOrigin.getRecordOffset(row, 0))
+          : new EventVersion(RowHeader.getCreatedTimeMicros(row, 0), PartitionTags.NONE, 0);
+    }
+
+    boolean isOrderedByOffset() {
+      return createdMicros == 0 && partitionTag != PartitionTags.NONE;
+    }
+
+    /** Returns true only if the two versions show that this one was written later. */
+    boolean isAfter(EventVersion other) {
+      return other.isOrderedByOffset()
+          ? partitionTag == other.partitionTag && recordOffset > other.recordOffset
+          : other.createdMicros != 0 && createdMicros > other.createdMicros;
+    }
+  }
+
   StoredRow(long orderMicros, long eventMicros, boolean isCorrection) {
-    this(orderMicros, eventMicros, isCorrection, orderMicros);
+    this(orderMicros, eventMicros, isCorrection, null);
   }
 
   boolean isLive() {
@@ -47,9 +77,7 @@ record StoredRow(long orderMicros, long eventMicros, boolean isCorrection, long 
           orderMicros,
           RowHeader.isTombstone(row, 0) ? Long.MIN_VALUE : RowHeader.getEventTimeMicros(row, 0),
           RowTrailer.isCorrection(row, 0, length),
-          EventKey.isEventKey(key, 0, key.length)
-              ? Math.max(orderMicros, RowHeader.getCreatedTimeMicros(row, 0))
-              : orderMicros);
+          EventKey.isEventKey(key, 0, key.length) ? EventVersion.read(row, length) : null);
     }
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.GenerationComparison.Generation;
+import dev.genlock.store.node.StoredRow.EventVersion;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Times are in milliseconds. */
@@ -17,7 +19,10 @@ class MissedKeyRuleTest {
   private long exemptUntil = NONE;
   private long staleBefore = NONE;
   private long otherExpiredBefore = NONE;
+  private long origin = NONE;
+  private Map<Integer, Long> declaredOffsets = Map.of();
   private Long historyUntil;
+  private boolean mayLackKeys = true;
 
   private static long toMicros(long millis) {
     return millis == NONE ? NONE : millis * 1000;
@@ -43,8 +48,11 @@ class MissedKeyRuleTest {
             new Generation(2, 2, toMicros(otherAsOf)),
             Long.MAX_VALUE,
             toMicros(declaredUntil),
+            declaredOffsets,
             toMicros(exemptUntil),
-            historyUntil == null ? null : toMicros(historyUntil));
+            historyUntil == null ? null : toMicros(historyUntil),
+            mayLackKeys,
+            toMicros(origin));
     return new MissedKeyRule(request, toMicros(staleBefore), toMicros(otherExpiredBefore))
         .isMissed(target, other);
   }
@@ -150,5 +158,62 @@ class MissedKeyRuleTest {
 
     assertThat(isMissed(createRow(4), ABSENT)).isFalse();
     assertThat(isMissed(createRow(5), ABSENT)).isTrue();
+  }
+
+  @Test
+  void firstSnapshotThatFollowsOtherWritesMayOnlyAddKeys() {
+    otherAsOf = 10;
+    historyUntil = 5L;
+    mayLackKeys = false;
+    assertThat(isMissed(ABSENT, createRow(5))).isFalse();
+    assertThat(isMissed(createRow(7), ABSENT)).isTrue();
+  }
+
+  private static StoredRow createEvent(long createdTime) {
+    return new StoredRow(5000, 5000, false, new EventVersion(toMicros(createdTime), 0, 0));
+  }
+
+  private static StoredRow createRetraction(long createdTime) {
+    return new StoredRow(5000, NONE, false, new EventVersion(toMicros(createdTime), 0, 0));
+  }
+
+  @Test
+  void lateEventAndRetractionAreMissedWhateverTheTargetsSnapshot() {
+    targetAsOf = 10;
+    exemptUntil = 10;
+    for (long createdTime : new long[] {0, 7, 12}) {
+      assertThat(isMissed(ABSENT, createEvent(createdTime))).isTrue();
+      assertThat(isMissed(createEvent(9), createRetraction(createdTime))).isTrue();
+      assertThat(isMissed(ABSENT, createRetraction(createdTime))).isFalse();
+    }
+  }
+
+  @Test
+  void eventBeforeTheTargetsOriginIsNotMissed() {
+    origin = 6;
+    otherAsOf = 10;
+    assertThat(isMissed(ABSENT, createEvent(12))).isFalse();
+    assertThat(isMissed(createEvent(5), ABSENT)).isFalse();
+    origin = 5;
+    assertThat(isMissed(ABSENT, createEvent(12))).isTrue();
+    assertThat(isMissed(createEvent(5), ABSENT)).isTrue();
+  }
+
+  @Test
+  void ownRetractionStandsUnlessTheEventWasWrittenAgain() {
+    assertThat(isMissed(createRetraction(8), createEvent(7))).isFalse();
+    assertThat(isMissed(createRetraction(0), createEvent(7))).isFalse();
+    assertThat(isMissed(createRetraction(8), createEvent(9))).isTrue();
+  }
+
+  @Test
+  void declarationCoversARecordWithoutATimeByItsOffset() {
+    declaredUntil = 10;
+    StoredRow retraction = new StoredRow(5000, NONE, false, new EventVersion(0, 2, 40));
+    assertThat(isMissed(createEvent(5), retraction)).isTrue();
+    declaredOffsets = Map.of(2, 40L, 3, 90L);
+    assertThat(isMissed(createEvent(5), retraction)).isTrue();
+    declaredOffsets = Map.of(2, 41L);
+    assertThat(isMissed(createEvent(5), retraction)).isFalse();
   }
 }

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
@@ -35,8 +36,11 @@ class PairComparisonTest {
           new Generation(OTHER_ID, OTHER_ID, NONE),
           Long.MAX_VALUE,
           NONE,
+          Map.of(),
           NONE,
-          null);
+          null,
+          false,
+          NONE);
 
   private final TableMemory memory = new TableMemory();
   private final PairComparison.Context context = new PairComparison.Context();
@@ -99,11 +103,20 @@ class PairComparisonTest {
 
   @ParameterizedTest
   @CsvSource({"false, 10, false", "false, 11, true", "true, 10, false", "true, 11, true"})
-  void lateEventOrRetractionIsMissedIfItWasCreatedAfterTheBaselineAndTheDeclaration(
+  void lateEventOrRetractionIsMissedIfItWasCreatedAfterTheDeclarationWhateverTheBaseline(
       boolean isRetraction, long createdMillis, boolean isMissed) {
     GenerationComparison request =
         new GenerationComparison(
-            1, REQUEST.target(), REQUEST.other(), Long.MAX_VALUE, 10_000, 10_000, null);
+            1,
+            REQUEST.target(),
+            REQUEST.other(),
+            Long.MAX_VALUE,
+            10_000,
+            Map.of(),
+            20_000,
+            null,
+            false,
+            NONE);
     comparison = new PairComparison(request, context, shards);
     ShardState shard = addShard();
     if (isRetraction) {

@@ -2,6 +2,8 @@ package dev.genlock.registry.catalog.continuity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.record.Copyable;
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param completeSinceMicros where the history of an event source starts, if that was stated
  * @param hasFixedStart whether the starts of its inputs no longer date the history of an event
  *     source
+ * @param detachedPeriods the stated periods of an event source that end before its history starts,
+ *     ascending. They count again once later loads have filled the time in between.
  */
 @Copyable
 public record Baseline(
@@ -20,10 +24,16 @@ public record Baseline(
     long snapshotMicros,
     long newestEventMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeSinceMicros,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> detachedPeriods)
     implements BaselineBuilder.With {
+  /** Releases before 0.4.1 stored no {@code detachedPeriods}. */
+  public Baseline {
+    detachedPeriods = detachedPeriods == null ? List.of() : List.copyOf(detachedPeriods);
+  }
+
   public Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
-    this(complete, snapshotMicros, newestEventMicros, null, false);
+    this(complete, snapshotMicros, newestEventMicros, null, false, List.of());
   }
 
   Baseline withFixedStart(long sinceMicros) {
@@ -31,6 +41,7 @@ public record Baseline(
   }
 
   Baseline withSnapshot(long dateMicros, @Nullable Long sinceMicros) {
-    return new Baseline(true, dateMicros, newestEventMicros, sinceMicros, hasFixedStart);
+    return new Baseline(
+        true, dateMicros, newestEventMicros, sinceMicros, hasFixedStart, detachedPeriods);
   }
 }

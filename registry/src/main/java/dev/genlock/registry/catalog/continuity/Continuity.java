@@ -131,10 +131,37 @@ public record Continuity(
         .toList();
   }
 
+  /**
+   * Returns whether a view with {@code maxStaleness} is known to lack no row from before the first
+   * write: a snapshot or a declaration covers that time, or such rows are stale.
+   */
+  public boolean hasEarlierRows(@Nullable Duration maxStaleness) {
+    long declaredMicros = getDeclaredCompleteUntilMicros();
+    return progress.snapshotMicros() != NONE
+        || (progress.isWritten()
+            ? Math.max(declaredMicros, getStaleMicros(maxStaleness)) >= progress.firstWriteMicros()
+            : declaredMicros != NONE);
+  }
+
+  private long getStaleMicros(@Nullable Duration maxStaleness) {
+    return maxStaleness == null ? NONE : nowMicros - TimeUnit.MICROSECONDS.convert(maxStaleness);
+  }
+
   /** Returns the refusals by rule 3. A generation that has no write and no session has none. */
   public List<Refusal> listLags() {
     List<Refusal> lags = new ArrayList<>();
     if (!progress.isWritten() && progress.inputs().isEmpty()) {
+      if (progress.firstRowMicros() != null && isLate(progress.directWriteMicros())) {
+        lags.add(
+            createRefusal(
+                RefusalReason.INPUT_LAGGING,
+                "source %s is lagging (rule 3): it was last written at %s, more than max_lag %s ago; start its producer, or %s with a current snapshot"
+                    .formatted(
+                        getName(),
+                        Timestamps.format(progress.directWriteMicros()),
+                        formatMaxLag(),
+                        formatLoad())));
+      }
       return lags;
     }
     List<Input> inputs = listInputs();
@@ -158,8 +185,7 @@ public record Continuity(
 
   /** Returns the failures of rules 1 and 2, ordered by their ends. */
   private List<Violation> listViolations(@Nullable Duration maxStaleness) {
-    long staleMicros =
-        maxStaleness == null ? NONE : nowMicros - TimeUnit.MICROSECONDS.convert(maxStaleness);
+    long staleMicros = getStaleMicros(maxStaleness);
     long statedMicros = Math.max(progress.snapshotMicros(), getDeclaredCompleteUntilMicros());
     List<Violation> violations = new ArrayList<>();
     // A first write brings no lost row back, so it is no baseline for rule 1.
@@ -188,7 +214,7 @@ public record Continuity(
             input ->
                 violations.add(
                     new Violation(
-                        hasCompleteWriter(input, horizonMicros)
+                        findCompleteWriterMicros(input, horizonMicros) != NONE
                             ? RefusalReason.HANDOVER_PENDING
                             : RefusalReason.INPUT_GAP,
                         new Gap(
@@ -201,19 +227,48 @@ public record Continuity(
 
   /** Returns when the writes of {@code input} began again. No earlier update is fresher. */
   long getGapEndMicros(Input input) {
-    return input.interval().sinceMicros() + (input.isPush() ? source.getMaxPushPauseMicros() : 0);
+    return input.isPush()
+        ? progress.pushes().getResumedMicros(source.getMaxPushPauseMicros())
+        : input.interval().sinceMicros();
   }
 
-  /** Returns whether the gap is another writer's, and ends once a running session has passed it. */
-  private boolean hasCompleteWriter(Input input, long horizonMicros) {
+  /**
+   * Returns the time that a running session of {@code input} has reached without a gap since {@code
+   * horizonMicros}, or {@code NONE}. The gap of another writer ends once that session has passed
+   * it.
+   */
+  private long findCompleteWriterMicros(Input input, long horizonMicros) {
     return writers.stream()
-        .anyMatch(
-            writer ->
-                writer.isOpen()
-                    && writer.input().equals(input.name())
-                    && writer.interval().isStarted()
-                    && writer.interval().sinceMicros() <= horizonMicros
-                    && !isLate(writer.interval().untilMicros()));
+        .filter(writer -> writer.isOpen() && writer.input().equals(input.name()))
+        .map(WriterState::interval)
+        .filter(interval -> interval.isStarted() && interval.sinceMicros() <= horizonMicros)
+        .mapToLong(InputInterval::untilMicros)
+        .filter(untilMicros -> !isLate(untilMicros))
+        .max()
+        .orElse(NONE);
+  }
+
+  /** Like {@link #getReachedMicros(Input)}, but a pending handover counts only its old writer. */
+  long getDeliveredMicros(Input input) {
+    long completeMicros = Math.max(getBaselineMicros(), getDeclaredCompleteUntilMicros());
+    long writerMicros =
+        input.interval().sinceMicros() > completeMicros
+            ? findCompleteWriterMicros(input, completeMicros)
+            : NONE;
+    return writerMicros == NONE
+        ? getReachedMicros(input)
+        : Math.max(writerMicros, progress.snapshotMicros());
+  }
+
+  /** Returns the end of the last gap that no running session is filling, or {@code NONE}. */
+  long getMissingUntilMicros() {
+    return listViolations(null).stream()
+        .filter(
+            violation ->
+                violation.reason() == RefusalReason.DATA_LOST
+                    || violation.reason() == RefusalReason.INPUT_GAP)
+        .mapToLong(violation -> violation.gap().endMicros())
+        .reduce(NONE, Math::max);
   }
 
   /** {@code lastMicros} is the end of the last violation, so that one command ends them all. */
@@ -279,7 +334,8 @@ public record Continuity(
                 isOnlyInput ? "" : "; if the input has ended, " + removal));
   }
 
-  private String formatLoad() {
+  /** Returns the advice to load a snapshot. */
+  public String formatLoad() {
     return "run 'genlock load %s FILES --mode replace --as-of TIME%s'"
         .formatted(getName(), source.definition().isEventSource() ? " --complete-since TIME" : "");
   }

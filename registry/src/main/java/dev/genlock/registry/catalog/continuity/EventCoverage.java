@@ -6,6 +6,7 @@ import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.Refusal;
@@ -22,28 +23,56 @@ import java.util.concurrent.TimeUnit;
  * source has every event. No window has an upper bound, so only the end of the last gap matters.
  */
 public record EventCoverage(Continuity continuity) {
-  /** Returns the watermark of the data version {@code tableId}, which the progress describes. */
-  public Watermark createWatermark(int tableId) {
-    return new Watermark(tableId, getCompleteSinceMicros(), getWatermarkMicros());
+  /** Returns the watermark of {@code version}, which the progress describes. */
+  public Watermark createWatermark(DataVersion version) {
+    return new Watermark(version.tableId(), getCompleteSinceMicros(version), getWatermarkMicros());
   }
 
   /** Returns the earliest start of a complete window, or {@code Long.MAX_VALUE} if none is. */
   public long getCompleteSinceMicros() {
-    return Math.max(
-        getStatedSinceMicros(),
-        Objects.requireNonNullElse(continuity.source().expiredBeforeMicros(), Long.MIN_VALUE));
+    return getCompleteSinceMicros(continuity.source().getServedVersion());
   }
 
-  /** Like {@link #getCompleteSinceMicros}, without regard to any retention. */
-  long getStatedSinceMicros() {
-    List<Gap> gaps = continuity.getGaps();
-    return gaps.isEmpty()
-        ? getOriginMicros()
-        : Math.max(getOriginMicros(), gaps.getLast().endMicros());
+  private long getCompleteSinceMicros(DataVersion version) {
+    return Math.max(getStatedSinceMicros(), getExpiredBeforeMicros(version));
+  }
+
+  /** Returns the floor of an earlier retention, unless a later replace load has refilled it. */
+  private long getExpiredBeforeMicros(DataVersion version) {
+    boolean isRefilled =
+        version.number() != 0
+            && version.asOfMicros() >= continuity.progress().retentionChangeMicros();
+    return isRefilled
+        ? NONE
+        : Objects.requireNonNullElse(continuity.source().expiredBeforeMicros(), NONE);
+  }
+
+  /** Like {@link #getCompleteSinceMicros()}, without regard to any retention. */
+  public long getStatedSinceMicros() {
+    return Math.max(getOriginMicros(), continuity.getMissingUntilMicros());
+  }
+
+  /**
+   * Returns the end of the period that starts at {@link #getStatedSinceMicros}. Undeclared pushes
+   * do not extend a loaded period, because a repair says nothing about the other events of its
+   * time.
+   */
+  public long getStatedUntilMicros() {
+    long snapshotMicros = continuity.progress().snapshotMicros();
+    long reachedMicros =
+        continuity.listInputs().stream()
+            .mapToLong(
+                input ->
+                    input.isPush() && !continuity.isDeclared(input.name()) && snapshotMicros != NONE
+                        ? snapshotMicros
+                        : continuity.getDeliveredMicros(input))
+            .min()
+            .orElse(continuity.getBaselineMicros());
+    return Math.max(reachedMicros, continuity.getDeclaredCompleteUntilMicros());
   }
 
   /** Returns where the history starts. A declaration waives gaps, and does not move it. */
-  long getOriginMicros() {
+  public long getOriginMicros() {
     SourceProgress progress = continuity.progress();
     if (progress.getBaselineMicros() == NONE) {
       return Long.MAX_VALUE;
@@ -61,12 +90,17 @@ public record EventCoverage(Continuity continuity) {
         continuity.listInputs().stream()
             .mapToLong(
                 input ->
-                    input.interval().sinceMicros() > 0
-                        ? continuity.getGapEndMicros(input)
-                        : Long.MAX_VALUE)
+                    input.interval().sinceMicros() > 0 ? getStartMicros(input) : Long.MAX_VALUE)
             .max()
             .orElse(Long.MAX_VALUE);
     return Math.min(originMicros, inputsMicros);
+  }
+
+  /** The date of a merge load counts as a push, but states no start. */
+  private long getStartMicros(Continuity.Input input) {
+    return Math.max(
+        continuity.getGapEndMicros(input),
+        input.isPush() ? continuity.progress().firstWriteMicros() : NONE);
   }
 
   /**
@@ -84,7 +118,7 @@ public record EventCoverage(Continuity continuity) {
         continuity.listInputs().stream()
             .mapToLong(
                 input ->
-                    continuity.getReachedMicros(input)
+                    continuity.getDeliveredMicros(input)
                         + (input.isPush() && input.interval().isStarted() ? maxIdleMicros : 0))
             .min()
             .orElse(progress.getBaselineMicros());
@@ -111,26 +145,33 @@ public record EventCoverage(Continuity continuity) {
         new ArrayList<>(
             continuity.listRefusals(
                 isLifetime ? null : Duration.of(nowMicros - startMicros, ChronoUnit.MICROS)));
-    long floorMicros = continuity.source().computeExpiredBeforeMicros(nowMicros);
+    DataVersion served = continuity.source().getServedVersion();
+    long floorMicros =
+        Math.max(
+            continuity.source().getRetentionFloorMicros(nowMicros), getExpiredBeforeMicros(served));
     if (startMicros < Math.max(floorMicros, getOriginMicros())) {
       String start = Watermark.formatCompleteSince(startMicros);
-      String problem;
-      if (startMicros < floorMicros) {
-        problem =
-            "an earlier retention has removed the events before %s; wait until the window has passed that time, or load a new generation of the source"
-                .formatted(Timestamps.format(floorMicros));
-      } else {
-        problem =
-            ("source %1$s is %2$s; %3$srun 'genlock load %1$s FILES --complete-since %4$s --as-of TIME', or, if it has every event,"
-                    + " 'genlock source declare-complete %1$s --since %4$s --until now --reason TEXT'")
-                .formatted(
-                    continuity.getName(),
-                    getOriginMicros() == Long.MAX_VALUE
-                        ? "empty"
-                        : "complete only since " + Timestamps.format(getOriginMicros()),
-                    isLifetime ? "" : "wait until the window has filled, or ",
-                    start);
-      }
+      // The served version ignores the merged events up to its as-of time, and below the floor.
+      String load =
+          "%srun 'genlock load %s FILES%s --complete-since %s --as-of TIME'"
+              .formatted(
+                  isLifetime ? "" : "wait until the window has filled, or ",
+                  continuity.getName(),
+                  startMicros < Math.max(floorMicros, served.asOfMicros()) ? " --mode replace" : "",
+                  start);
+      String problem =
+          startMicros < floorMicros
+              ? "an earlier retention has removed the events before %s; %s with a current snapshot"
+                  .formatted(Timestamps.format(floorMicros), load)
+              : ("source %1$s is %2$s; %3$s, or, if it has every event,"
+                      + " 'genlock source declare-complete %1$s --since %4$s --until now --reason TEXT'")
+                  .formatted(
+                      continuity.getName(),
+                      getOriginMicros() == Long.MAX_VALUE
+                          ? "empty"
+                          : "complete only since " + Timestamps.format(getOriginMicros()),
+                      load,
+                      start);
       refusals.add(
           new Refusal(
               ErrorCode.GENERATION_NOT_READY,

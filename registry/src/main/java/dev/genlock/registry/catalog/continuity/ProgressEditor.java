@@ -9,6 +9,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.SealLoad;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns the transitions of a {@link SourceProgress}. */
 public final class ProgressEditor {
+  private static final int MAX_DETACHED_PERIOD_COUNT = 64;
+
   private final SourceGeneration source;
   private final long nowMicros;
   private final long historyUntilMicros;
@@ -27,7 +30,9 @@ public final class ProgressEditor {
   private @Nullable Gap loss;
   private long retentionChangeMicros;
   private long declaredCompleteUntilMicros;
+  private List<DeclaredOffsets> declaredOffsets;
   private long directWriteMicros;
+  private @Nullable Long firstRowMicros;
   private Pushes pushes;
 
   public ProgressEditor(SourceGeneration source, SourceProgress progress, long nowMicros) {
@@ -39,8 +44,10 @@ public final class ProgressEditor {
     loss = progress.loss();
     retentionChangeMicros = progress.retentionChangeMicros();
     declaredCompleteUntilMicros = progress.declaredCompleteUntilMicros();
+    declaredOffsets = progress.declaredOffsets();
     historyUntilMicros = progress.historyUntilMicros();
     directWriteMicros = progress.directWriteMicros();
+    firstRowMicros = progress.firstRowMicros();
     inputs = new TreeMap<>(progress.inputs());
     pushes = progress.pushes();
   }
@@ -53,8 +60,10 @@ public final class ProgressEditor {
         loss,
         retentionChangeMicros,
         declaredCompleteUntilMicros,
+        declaredOffsets,
         historyUntilMicros,
         directWriteMicros,
+        firstRowMicros,
         inputs,
         pushes);
   }
@@ -77,6 +86,12 @@ public final class ProgressEditor {
     directWriteMicros = Math.max(directWriteMicros, timeMicros);
   }
 
+  /** Like {@link #recordDirectWrite}, for a write of rows that the shards report. */
+  public void recordReportedWrite(long timeMicros) {
+    recordDirectWrite(timeMicros);
+    firstRowMicros = Objects.requireNonNullElse(firstRowMicros, timeMicros);
+  }
+
   /** Records that the retention was lengthened, so that no earlier snapshot has all rows. */
   public void recordRetentionChange(long timeMicros) {
     retentionChangeMicros = timeMicros;
@@ -84,19 +99,47 @@ public final class ProgressEditor {
 
   /** Records that rows up to {@code untilMicros} may be missing, because of {@code cause}. */
   public void recordLoss(long untilMicros, String cause) {
-    loss = new Gap(untilMicros, untilMicros, cause).selectLater(loss);
+    addLoss(new Gap(untilMicros, untilMicros, cause));
   }
 
   /** Records a loss that no present snapshot or declaration covers, whatever its date. */
   public void recordNewLoss(Gap gap) {
-    long coveredMicros = Math.max(baseline.snapshotMicros(), declaredCompleteUntilMicros);
-    loss =
-        new Gap(gap.startMicros(), Math.max(gap.endMicros(), coveredMicros + 1), gap.reason())
-            .selectLater(loss);
+    addLoss(
+        new Gap(gap.startMicros(), Math.max(gap.endMicros(), getStatedMicros() + 1), gap.reason()));
   }
 
-  public void declareComplete(long untilMicros) {
+  /** An operator who repairs the last loss must also learn of those that nothing has covered. */
+  private void addLoss(Gap gap) {
+    loss =
+        loss != null && Math.min(loss.endMicros(), gap.endMicros()) > getStatedMicros()
+            ? loss.extendTo(gap)
+            : gap.selectLater(loss);
+  }
+
+  private long getStatedMicros() {
+    return Math.max(baseline.snapshotMicros(), declaredCompleteUntilMicros);
+  }
+
+  /** Returns the time before which no input needs to have delivered its records. */
+  private long getCompleteMicros() {
+    return Math.max(toProgress().getBaselineMicros(), declaredCompleteUntilMicros);
+  }
+
+  public void declareComplete(long untilMicros, List<DeclaredOffsets> offsets) {
+    declaredOffsets = offsets;
     declaredCompleteUntilMicros = untilMicros;
+  }
+
+  /**
+   * Records an operator's statement that an event source has every event from {@code sinceMicros}
+   * to {@code untilMicros}. It delivers no rows, so it advances neither the snapshot nor an input.
+   */
+  public void declareHistory(long sinceMicros, long untilMicros) {
+    if (firstWriteMicros == NONE) {
+      recordWriteTime(untilMicros);
+    }
+    setOrigin(createCoverage().getOriginMicros(), List.of(new Interval(sinceMicros, untilMicros)));
+    markComplete();
   }
 
   public void addInput(String name) {
@@ -144,21 +187,20 @@ public final class ProgressEditor {
       fixHistoryStart();
     }
     InputInterval interval = inputs.remove(name);
-    long resumeDelayMicros = 0;
+    long gapEndMicros = interval == null ? NONE : interval.sinceMicros();
     if (interval == null && name.equals(SourceDefinition.PUSH_INPUT)) {
       interval = pushes.toInterval(source.getMaxPushPauseMicros());
       pushes = pushes.withAdded(false);
-      // A gap of pushes lasts until the next push, although that states the max_lag before it.
-      if (interval.sinceMicros()
-          > Math.max(toProgress().getBaselineMicros(), declaredCompleteUntilMicros)) {
-        resumeDelayMicros = source.getMaxPushPauseMicros();
-      }
+      // A gap of pushes lasts until the next push, although that may state the max_lag before it.
+      gapEndMicros =
+          interval.sinceMicros() > getCompleteMicros()
+              ? pushes.getResumedMicros(source.getMaxPushPauseMicros())
+              : interval.sinceMicros();
     }
     boolean startsAtFirstWrite = baseline.complete() && baseline.snapshotMicros() == NONE;
     if (interval != null && interval.sinceMicros() > (startsAtFirstWrite ? firstWriteMicros : 0)) {
       recordLoss(
-          interval.sinceMicros() + resumeDelayMicros,
-          "input %s was closed with a gap: %s".formatted(name, interval.cause()));
+          gapEndMicros, "input %s was closed with a gap: %s".formatted(name, interval.cause()));
     }
   }
 
@@ -177,15 +219,27 @@ public final class ProgressEditor {
             .toList();
     long lastMicros =
         periods.stream().mapToLong(Interval::endMicros).reduce(knownMicros, Math::max);
-    pushes = pushes.withReported(lastMicros);
+    pushes = pushes.withReportedMicros(lastMicros);
     return periods;
   }
 
   /** Beside a session, pushes are occasional repairs, unless the source declares them. */
   public void addPushes(List<Interval> periods) {
+    if (firstWriteMicros == NONE
+        && firstRowMicros != null
+        && !source.definition().isEventSource()) {
+      // The rows that proved no progress were not maintained after their last write.
+      recordWriteTime(directWriteMicros);
+    }
     periods.forEach(period -> recordWriteTime(period.startMicros()));
     long coveredMicros = Math.max(pushes.getLastMicros(), baseline.snapshotMicros());
-    pushes = pushes.withPeriods(periods, source.getMaxPushPauseMicros());
+    long maxPauseMicros = source.getMaxPushPauseMicros();
+    long maintainedMicros = Math.max(pushes.getLastMicros(), getCompleteMicros());
+    pushes = pushes.withPeriods(periods, maxPauseMicros);
+    long resumedMicros = pushes.getResumedMicros(maxPauseMicros);
+    if (resumedMicros - maintainedMicros > maxPauseMicros) {
+      pushes = pushes.withLastGap(new Interval(maintainedMicros, resumedMicros));
+    }
     if (inputs.isEmpty() && pushes.getLastMicros() > coveredMicros) {
       pushes = pushes.withAdded(true);
     }
@@ -208,7 +262,8 @@ public final class ProgressEditor {
   /**
    * Records a sealed load into the served data version, and returns whether it is dated within
    * {@code max_lag}. Without an as-of time, it is dated by its newest event, and a merge load fills
-   * no earlier pause, because it may hold only a few repaired rows.
+   * no earlier pause, because it may hold only a few repaired rows. A load of events completes only
+   * the period that it states.
    */
   public boolean addLoad(SealLoad load) {
     Instant date = load.asOf() != null ? load.asOf() : load.newestEventTime();
@@ -225,7 +280,12 @@ public final class ProgressEditor {
               source.getServedVersion().asOfMicros());
       addCompleteInterval(sinceMicros, dateMicros);
     } else if (load.full() || !baseline.complete()) {
-      setSnapshot(Math.max(baseline.snapshotMicros(), dateMicros), null);
+      setUnstatedSnapshot(Math.max(baseline.snapshotMicros(), dateMicros));
+    } else if (source.definition().isEventSource()) {
+      recordWriteTime(nowMicros);
+      if (dateMicros > pushes.getLastMicros()) {
+        addMergeLoad(dateMicros, isCurrent);
+      }
     } else if (dateMicros > (load.asOf() == null ? pushes.getLastMicros() : NONE)) {
       if (load.asOf() != null || firstWriteMicros == NONE) {
         recordWriteTime(dateMicros);
@@ -238,24 +298,54 @@ public final class ProgressEditor {
     return isCurrent;
   }
 
+  /** Records a snapshot that states no start, and so moves that of an event source no earlier. */
+  private void setUnstatedSnapshot(long dateMicros) {
+    Long sinceMicros = null;
+    if (source.definition().isEventSource()) {
+      sinceMicros =
+          Math.max(dateMicros, Math.min(createCoverage().getStatedSinceMicros(), nowMicros));
+    }
+    setSnapshot(dateMicros, sinceMicros);
+  }
+
   /**
-   * Records that an event source has every event from {@code sinceMicros} to {@code untilMicros}.
-   * Of two periods that do not touch, only the later one counts.
+   * Records that a load has every event from {@code sinceMicros} to {@code untilMicros}. The
+   * history starts with the last of the periods that do not touch.
    */
-  public void addCompleteInterval(long sinceMicros, long untilMicros) {
-    EventCoverage before = createCoverage();
-    long knownMicros = before.getStatedSinceMicros();
-    if (untilMicros >= baseline.snapshotMicros()) {
-      boolean extendsKnown =
-          knownMicros < sinceMicros && sinceMicros <= before.continuity().getReachedMicros();
-      setSnapshot(untilMicros, extendsKnown ? knownMicros : sinceMicros);
+  private void addCompleteInterval(long sinceMicros, long untilMicros) {
+    if (untilMicros < baseline.snapshotMicros()) {
+      setOrigin(
+          Objects.requireNonNullElse(baseline.completeSinceMicros(), baseline.snapshotMicros()),
+          List.of(new Interval(sinceMicros, untilMicros)));
       return;
     }
-    long statedMicros =
-        Objects.requireNonNullElse(baseline.completeSinceMicros(), baseline.snapshotMicros());
-    if (untilMicros >= statedMicros) {
-      setSnapshot(baseline.snapshotMicros(), Math.min(sinceMicros, statedMicros));
-    }
+    EventCoverage before = createCoverage();
+    long knownMicros = before.getStatedSinceMicros();
+    long reachedMicros = before.getStatedUntilMicros();
+    setSnapshot(untilMicros, null);
+    setOrigin(
+        sinceMicros,
+        knownMicros <= reachedMicros
+            ? List.of(new Interval(knownMicros, reachedMicros))
+            : List.of());
+  }
+
+  /** Starts the history at {@code sinceMicros}, or with the stated periods that reach that time. */
+  private void setOrigin(long sinceMicros, List<Interval> addedPeriods) {
+    List<Interval> periods = new ArrayList<>(baseline.detachedPeriods());
+    // A loss may have removed the events of a period that was loaded before it.
+    periods.removeIf(period -> loss != null && period.endMicros() < loss.endMicros());
+    periods.addAll(addedPeriods);
+    periods.add(new Interval(sinceMicros, Long.MAX_VALUE));
+    List<Interval> joined = Interval.merge(periods, 0);
+    int lastIndex = joined.size() - 1;
+    baseline =
+        baseline
+            .with()
+            .completeSinceMicros(joined.get(lastIndex).startMicros())
+            .detachedPeriods(
+                joined.subList(Math.max(0, lastIndex - MAX_DETACHED_PERIOD_COUNT), lastIndex))
+            .build();
   }
 
   /**
@@ -270,7 +360,8 @@ public final class ProgressEditor {
             asOfMicros,
             Math.min(baseline.newestEventMicros(), asOfMicros),
             null,
-            source.definition().isEventSource()));
+            source.definition().isEventSource(),
+            List.of()));
     setSnapshot(
         asOfMicros,
         completeSince == null
@@ -282,6 +373,7 @@ public final class ProgressEditor {
   public void restoreBaseline(Baseline restored) {
     baseline = restored;
     declaredCompleteUntilMicros = NONE;
+    declaredOffsets = List.of();
   }
 
   private void setSnapshot(long dateMicros, @Nullable Long completeSinceMicros) {

@@ -2,12 +2,15 @@ package dev.genlock.registry.catalog.continuity;
 
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The times of a source generation's advancing pushes and the dates of its merge loads. Each states
@@ -18,10 +21,18 @@ import java.util.Set;
  * @param lastMaxLagMicros the {@code max_lag} that applied at the last push
  * @param reportedMicros the last push that named this generation and that its shards have reported
  * @param added whether they are an input of a source that declares no {@code inputs}
+ * @param lastGap the last pause that no snapshot or declaration had shortened to {@code max_lag}
+ *     when it ended. The push that ended it states only its own time.
  */
+@Copyable
 public record Pushes(
-    List<Interval> periods, long lastMaxLagMicros, long reportedMicros, boolean added) {
-  static final Pushes EMPTY = new Pushes(List.of(), Long.MAX_VALUE, NONE, false);
+    List<Interval> periods,
+    long lastMaxLagMicros,
+    long reportedMicros,
+    boolean added,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval lastGap)
+    implements PushesBuilder.With {
+  static final Pushes EMPTY = new Pushes(List.of(), Long.MAX_VALUE, NONE, false, null);
   private static final int MAX_PERIOD_COUNT = 32;
 
   /** Returns the last interval that the pushes state under {@code maxLagMicros}. */
@@ -40,8 +51,17 @@ public record Pushes(
                 .formatted(
                     Timestamps.format(joined.get(joined.size() - 2).endMicros()),
                     Timestamps.format(startMicros));
-    return new InputInterval(
-        Math.max(maxLagMicros, startMicros) - maxLagMicros, getLastMicros(), cause);
+    boolean endsGap =
+        lastGap != null
+            && lastGap.endMicros() == startMicros
+            && startMicros - lastGap.startMicros() > maxLagMicros;
+    long sinceMicros = endsGap ? startMicros : Math.max(maxLagMicros, startMicros) - maxLagMicros;
+    return new InputInterval(sinceMicros, getLastMicros(), cause);
+  }
+
+  /** Returns the first push of {@link #toInterval}, or {@code NONE}. */
+  long getResumedMicros(long maxLagMicros) {
+    return periods.isEmpty() ? NONE : Interval.merge(periods, maxLagMicros).getLast().startMicros();
   }
 
   public long getLastMicros() {
@@ -76,15 +96,8 @@ public record Pushes(
         List.copyOf(result.subList(Math.max(0, result.size() - MAX_PERIOD_COUNT), result.size())),
         result.getLast().endMicros() > getLastMicros() ? maxLagMicros : lastMaxLagMicros,
         reportedMicros,
-        added);
-  }
-
-  Pushes withReported(long newReportedMicros) {
-    return new Pushes(periods, lastMaxLagMicros, newReportedMicros, added);
-  }
-
-  Pushes withAdded(boolean newAdded) {
-    return new Pushes(periods, lastMaxLagMicros, reportedMicros, newAdded);
+        added,
+        lastGap);
   }
 
   private static Interval createPause(Interval previous, Interval next) {

@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.continuity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -8,16 +11,19 @@ import org.jspecify.annotations.Nullable;
  * What is known about the rows of one source generation. {@link ProgressEditor} changes it, and
  * {@link Continuity} judges it. A time that does not exist yet is {@link #NONE}.
  *
- * @param firstWriteMicros the first push, checkpoint or load, or an earlier as-of time of a merge
- *     load
+ * @param firstWriteMicros the first push, checkpoint or load. Unless it is an event source, an
+ *     earlier as-of time of a merge load counts too.
  * @param abandonedSessionMicros when the earliest session opened that ended without a checkpoint.
  *     It dates the first write once the shards report rows, which may be that session's.
- * @param loss the last event that may have lost acknowledged rows
+ * @param loss the last event that may have lost acknowledged rows, with the earlier ones that no
+ *     snapshot or declaration had covered by then
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  * @param declaredCompleteUntilMicros an operator's statement that no earlier update is missing
+ * @param declaredOffsets those of the other generations of an event source at that statement
  * @param historyUntilMicros the event time up to which its first snapshot may hold keys that the
  *     older generations never had
  * @param directWriteMicros the last write of any kind that named this generation
+ * @param firstRowMicros the first such write that the shards reported, or null
  * @param inputs those of the sessions that write to it or to a generation that feeds it
  */
 public record SourceProgress(
@@ -27,11 +33,18 @@ public record SourceProgress(
     @Nullable Gap loss,
     long retentionChangeMicros,
     long declaredCompleteUntilMicros,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DeclaredOffsets> declaredOffsets,
     long historyUntilMicros,
     long directWriteMicros,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstRowMicros,
     SortedMap<String, InputInterval> inputs,
     Pushes pushes) {
   public static final long NONE = Long.MIN_VALUE;
+
+  /** Releases before 0.4.1 stored no {@code declaredOffsets}. */
+  public SourceProgress {
+    declaredOffsets = declaredOffsets == null ? List.of() : declaredOffsets;
+  }
 
   public static SourceProgress create(long historyUntilMicros) {
     return new SourceProgress(
@@ -41,8 +54,10 @@ public record SourceProgress(
         null,
         NONE,
         NONE,
+        List.of(),
         historyUntilMicros,
         NONE,
+        null,
         new TreeMap<>(),
         Pushes.EMPTY);
   }
@@ -67,5 +82,26 @@ public record SourceProgress(
   /** Returns whether it has had an advancing push, a checkpoint or a sealed load. */
   public boolean isWritten() {
     return firstWriteMicros != NONE;
+  }
+
+  /** Like {@link #isWritten}, but also counts the rows that prove no progress. */
+  public boolean mayHaveRows() {
+    return isWritten() || firstRowMicros != null || newestEventMicros() != NONE;
+  }
+
+  /** Returns whether a write of any kind is known from before {@code timeMicros}. */
+  public boolean isWrittenBefore(long timeMicros) {
+    return (isWritten() && firstWriteMicros < timeMicros)
+        || (firstRowMicros != null && firstRowMicros < timeMicros);
+  }
+
+  /** Returns the {@link DeclaredOffsets#nextOffsets} of {@code sourceId}, which may be empty. */
+  public Map<Integer, Long> findDeclaredOffsets(int sourceId) {
+    for (DeclaredOffsets offsets : declaredOffsets) {
+      if (offsets.sourceId() == sourceId) {
+        return offsets.nextOffsets();
+      }
+    }
+    return Map.of();
   }
 }

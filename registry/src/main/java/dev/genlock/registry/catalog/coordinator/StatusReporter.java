@@ -88,9 +88,7 @@ final class StatusReporter {
     Set<Integer> targetIds = new TreeSet<>(sourceIds);
     targetIds.forEach(id -> sourceIds.add(editor.getSource(id).getFirstGroupingId()));
     targetIds.retainAll(watchedIds);
-    for (int id : targetIds) {
-      sourceIds.addAll(editor.sources.getUnretiredIds(editor.sources.get(id).name().name()));
-    }
+    targetIds.forEach(id -> sourceIds.addAll(comparisons.listNeededIds(id)));
     for (String name : deployments) {
       try {
         RoutePlan plan = RoutePlanner.planRollback(editor, name);

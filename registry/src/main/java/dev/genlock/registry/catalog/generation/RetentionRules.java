@@ -55,7 +55,7 @@ final class RetentionRules {
     SourceProgress progress = editor.getProgress(redefined.id());
     if (!Objects.equals(
             editor.getSource(redefined.id()).expiredBeforeMicros(), redefined.expiredBeforeMicros())
-        && (progress.isWritten() || progress.newestEventMicros() != SourceProgress.NONE)) {
+        && progress.mayHaveRows()) {
       editor.editProgress(redefined.id(), edited -> edited.recordRetentionChange(editor.nowMicros));
     }
   }

@@ -111,13 +111,14 @@ public final class SalvageManager {
   /** The older generations that {@code retired} did not feed may lack its rows. */
   private static void recordUnseenRetirement(
       CatalogEditor editor, SourceGeneration retired, Instant salvageTime) {
+    if (retired.id() != retired.getFirstGroupingId()) {
+      return;
+    }
+    String reason =
+        editor.getSourceName(retired.id()) + " was retired without a comparison of its rows";
     for (SourceGeneration other : editor.getGenerations(retired)) {
       if (other.id() < retired.id() && !retired.projectionIds().contains(other.id())) {
-        addGap(
-            editor,
-            other.id(),
-            salvageTime,
-            editor.getSourceName(retired.id()) + " was retired without a comparison of its rows");
+        other.listGroupingIds().forEach(id -> addGap(editor, id, salvageTime, reason));
       }
     }
   }

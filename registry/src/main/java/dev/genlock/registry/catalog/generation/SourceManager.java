@@ -14,8 +14,12 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.continuity.DeclaredOffsets;
+import dev.genlock.registry.catalog.continuity.EventCoverage;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.rollout.ComparisonPlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
@@ -42,23 +46,25 @@ public final class SourceManager {
           report.sourceId(),
           progress -> {
             progress.observeEventTime(report.newestEventTimeMicros());
-            progress.recordDirectWrite(
-                Objects.requireNonNullElse(report.directWriteMicros(), SourceProgress.NONE));
             pushes.addAll(progress.takeNewPushes(report.activity()));
           });
       SourceGeneration source = editor.getSource(report.sourceId());
-      // Only the first grouping receives every event.
-      if (source.id() != source.getFirstGroupingId()) {
-        continue;
-      }
-      for (int groupingId : source.listGroupingIds()) {
-        editor.editProgress(
-            groupingId, progress -> progress.observeEventTime(report.newestEventTimeMicros()));
-      }
-      if (!pushes.isEmpty()) {
-        for (int fedId : editor.listFedIds(source)) {
-          editor.editProgress(fedId, progress -> progress.addPushes(pushes));
+      // Only the first grouping receives every event. A fed generation reports its own pushes.
+      if (source.id() == source.getFirstGroupingId()) {
+        for (int groupingId : source.listGroupingIds()) {
+          editor.editProgress(
+              groupingId,
+              progress -> {
+                progress.observeEventTime(report.newestEventTimeMicros());
+                if (!pushes.isEmpty()) {
+                  progress.addPushes(pushes);
+                }
+              });
         }
+      }
+      Long writeMicros = report.directWriteMicros();
+      if (writeMicros != null) {
+        editor.editProgress(source.id(), progress -> progress.recordReportedWrite(writeMicros));
       }
     }
   }
@@ -82,6 +88,7 @@ public final class SourceManager {
         request.asOf() != null ? request.asOf() : request.newestEventTime());
     requireObserved(editor, evidence, request.source());
     publishWatermarks(editor, source);
+    List<String> warnings = new ArrayList<>(checkStatedPeriod(editor, source, request));
     List<Boolean> results = new ArrayList<>();
     for (int fedId : editor.listFedIds(source)) {
       editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
@@ -93,8 +100,45 @@ public final class SourceManager {
         List.of(name));
     GenerationManager.markWaitingViewsReady(editor);
 
-    return new SealLoadReply(
-        editor.getEpoch(), results.getFirst(), listContinuityWarnings(editor, source.id()));
+    warnings.addAll(listContinuityWarnings(editor, source.id()));
+    return new SealLoadReply(editor.getEpoch(), results.getFirst(), warnings);
+  }
+
+  /**
+   * Returns a warning if the period that {@code load} states does not continue the history. Without
+   * an as-of time that is refused: such loads end at their newest events, and so never touch.
+   */
+  private static List<String> checkStatedPeriod(
+      CatalogEditor editor, SourceGeneration source, AdminRequest.SealLoad load) {
+    if (load.completeSince() == null) {
+      return List.of();
+    }
+    String name = editor.getSourceName(source.id());
+    EventCoverage coverage = new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros));
+    long sinceMicros = Watermark.toCompleteSinceMicros(load.completeSince());
+    long knownMicros = coverage.getStatedSinceMicros();
+    long untilMicros = coverage.getStatedUntilMicros();
+    long asOfMicros = source.getServedVersion().asOfMicros();
+    if (sinceMicros < Math.min(knownMicros, asOfMicros)) {
+      return List.of(
+          "%s ignores merged events up to %s, the as-of time of its replace load; to start its history earlier, use --mode replace"
+              .formatted(name, Timestamps.format(asOfMicros)));
+    }
+    if (knownMicros >= untilMicros || sinceMicros <= untilMicros) {
+      return List.of();
+    }
+    String problem =
+        "%s is complete only until %s, and the load only since %s"
+            .formatted(name, Timestamps.format(untilMicros), Timestamps.format(sinceMicros));
+    if (load.asOf() == null) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "%s, so its windows would become INCOMPLETE; nothing is sealed. Load the events in between too, if any, with --complete-since %s, and give each load the end of its period as --as-of"
+              .formatted(problem, Timestamps.format(untilMicros)));
+    }
+    return List.of(
+        "%s; windows are INCOMPLETE until they have passed that time, or until the events in between are loaded with --complete-since %s --as-of %s"
+            .formatted(problem, Timestamps.format(untilMicros), Timestamps.format(sinceMicros)));
   }
 
   public static void declareComplete(CatalogEditor editor, AdminRequest.DeclareComplete request) {
@@ -119,13 +163,14 @@ public final class SourceManager {
       Instant since = request.since();
       Watermark.checkCompleteSince(
           source.definition(), "since", since, Timestamps.toInstant(untilMicros));
+      List<DeclaredOffsets> offsets = collectOffsets(editor, source);
       for (int groupingId : source.listGroupingIds()) {
         editor.editProgress(
             groupingId,
             progress -> {
-              progress.declareComplete(untilMicros);
+              progress.declareComplete(untilMicros, offsets);
               if (since != null) {
-                progress.addCompleteInterval(Watermark.toCompleteSinceMicros(since), untilMicros);
+                progress.declareHistory(Watermark.toCompleteSinceMicros(since), untilMicros);
               }
             });
       }
@@ -148,6 +193,28 @@ public final class SourceManager {
     if (request.since() != null) {
       GenerationManager.markWaitingViewsReady(editor);
     }
+  }
+
+  /** Returns how far the generations have read that an event source is compared with. */
+  private static List<DeclaredOffsets> collectOffsets(
+      CatalogEditor editor, SourceGeneration source) {
+    if (!source.definition().isEventSource()) {
+      return List.of();
+    }
+    List<SourceGeneration> others =
+        editor.getGenerations(source).stream()
+            .filter(other -> ComparisonPlanner.isSeparate(source, other))
+            .toList();
+    List<DeclaredOffsets> offsets = new ArrayList<>();
+    for (SourceGeneration other : others) {
+      List<WriterState> writers =
+          others.stream()
+              .filter(feeder -> editor.listFedIds(feeder).contains(other.id()))
+              .flatMap(feeder -> editor.getWriters(feeder.id()).stream())
+              .toList();
+      offsets.add(DeclaredOffsets.collect(other.id(), writers));
+    }
+    return offsets;
   }
 
   /** Starts an epoch for an event source, so that the caller's next read has its new watermarks. */

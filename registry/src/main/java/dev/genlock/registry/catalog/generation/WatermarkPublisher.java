@@ -39,6 +39,6 @@ public final class WatermarkPublisher {
   private static Watermark createWatermark(
       CatalogEditor editor, SourceGeneration source, DataVersion version) {
     return new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros))
-        .createWatermark(version.tableId());
+        .createWatermark(version);
   }
 }

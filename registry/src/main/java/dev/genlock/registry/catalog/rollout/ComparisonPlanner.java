@@ -9,24 +9,40 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.EventCoverage;
 import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.ComparisonEvidence;
+import dev.genlock.registry.catalog.state.DataChange;
+import dev.genlock.registry.catalog.state.DataHistory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from the catalog which source generations the primaries compare, and with which
  * exemptions. Nothing of it is stored.
  */
 public final class ComparisonPlanner {
+  /**
+   * The generations that one grouping is compared with.
+   *
+   * @param target the grouping that is judged, or the first one, which stands in for it
+   */
+  record Pairing(SourceGeneration target, List<SourceGeneration> others) {}
+
   private final CatalogEditor editor;
   private final Map<Integer, Long> maxStalenessBySourceId = new HashMap<>();
 
@@ -43,7 +59,7 @@ public final class ComparisonPlanner {
     Set<Integer> ids = new TreeSet<>();
     if (editor.isRestoring()
         || editor.image.sources.getAll().values().stream()
-            .allMatch(source -> listOthers(source).isEmpty())) {
+            .allMatch(source -> listPairings(source).isEmpty())) {
       return ids;
     }
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
@@ -62,30 +78,87 @@ public final class ComparisonPlanner {
     Set<GenerationComparison> requests = new LinkedHashSet<>();
     for (int id : targetIds) {
       SourceGeneration target = editor.image.sources.find(id);
-      List<SourceGeneration> others = target == null ? List.of() : listOthers(target);
-      if (target != null && !others.isEmpty()) {
-        requests.addAll(listRequests(target, others, getMaxStalenessMicros(target)));
+      for (Pairing pairing : target == null ? List.<Pairing>of() : listPairings(target)) {
+        requests.addAll(listRequests(pairing, this::getMaxStalenessMicros));
       }
     }
     return new ComparisonEvidence(new TreeSet<>(targetIds), requests, null);
   }
 
+  /** Returns the source generations whose reports the gate of {@code targetId} needs. */
+  public Set<Integer> listNeededIds(int targetId) {
+    SourceGeneration target = editor.getSource(targetId);
+    Set<Integer> ids = new TreeSet<>(List.of(target.getFirstGroupingId()));
+    editor.getGenerations(target).forEach(other -> ids.add(other.id()));
+    listPairings(target).forEach(pairing -> pairing.others.forEach(other -> ids.add(other.id())));
+    return ids;
+  }
+
   /** Leaves out a generation with other entities, and one whose shards are changing their rows. */
   List<GenerationComparison> listRequests(
-      SourceGeneration target, List<SourceGeneration> others, long maxStalenessMicros) {
-    return others.stream()
+      Pairing pairing, ToLongFunction<SourceGeneration> getLookbackMicros) {
+    SourceGeneration target = pairing.target;
+    return pairing.others.stream()
         .filter(other -> other.keyspaceId() == target.keyspaceId())
         .filter(other -> !isSwitching(target) && !isSwitching(other))
-        .map(other -> createRequest(target, other, maxStalenessMicros))
+        .filter(other -> !isSuperseded(target, other))
+        .map(other -> createRequest(target, other, getLookbackMicros))
         .toList();
   }
 
-  /** Returns the other generations of the source that do not feed {@code target}. */
-  List<SourceGeneration> listOthers(SourceGeneration target) {
-    return editor.getGenerations(target).stream().filter(g -> isSeparate(target, g)).toList();
+  /** Returns the pairings of {@code target} with all other generations that do not feed it. */
+  List<Pairing> listPairings(SourceGeneration target) {
+    return listPairings(target, _ -> true);
   }
 
-  static boolean isSeparate(SourceGeneration target, SourceGeneration other) {
+  /**
+   * Pairs {@code target} with the grouping of the same entities in each selected generation that
+   * does not feed it. If a generation has none, the first grouping stands in for {@code target},
+   * because it receives every event.
+   */
+  List<Pairing> listPairings(SourceGeneration target, Predicate<SourceGeneration> isSelected) {
+    SourceGeneration first = editor.getSource(target.getFirstGroupingId());
+    List<SourceGeneration> counterparts = new ArrayList<>();
+    List<SourceGeneration> substitutes = new ArrayList<>();
+    for (SourceGeneration other : editor.getGenerations(first)) {
+      if (isSeparate(first, other) && isSelected.test(other)) {
+        SourceGeneration counterpart = findCounterpart(target, other);
+        if (counterpart != null || target.id() == first.id()) {
+          counterparts.add(Objects.requireNonNullElse(counterpart, other));
+        } else {
+          substitutes.add(Objects.requireNonNullElse(findCounterpart(first, other), other));
+        }
+      }
+    }
+    return Stream.of(new Pairing(target, counterparts), new Pairing(first, substitutes))
+        .filter(pairing -> !pairing.others.isEmpty())
+        .toList();
+  }
+
+  private @Nullable SourceGeneration findCounterpart(
+      SourceGeneration grouping, SourceGeneration other) {
+    return other.listGroupingIds().stream()
+        .map(editor::getSource)
+        .filter(candidate -> candidate.keyspaceId() == grouping.keyspaceId())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether a replace load or a declaration of the event source {@code target} follows
+   * every write of {@code other}. The rows of {@code other} need not show that.
+   */
+  boolean isSuperseded(SourceGeneration target, SourceGeneration other) {
+    long statedMicros =
+        Math.max(
+            target.getServedVersion().asOfMicros(),
+            editor.getProgress(target.id()).declaredCompleteUntilMicros());
+    return target.definition().isEventSource()
+        && statedMicros != NONE
+        && getLastChangeMicros(target, other) <= statedMicros;
+  }
+
+  public static boolean isSeparate(SourceGeneration target, SourceGeneration other) {
     return other.id() != target.id() && !other.projectionIds().contains(target.id());
   }
 
@@ -113,11 +186,25 @@ public final class ComparisonPlanner {
 
   /** Returns the exemptions and bounds for a pair, which may also have different entities. */
   GenerationComparison createRequest(
-      SourceGeneration target, SourceGeneration other, long maxStalenessMicros) {
+      SourceGeneration target,
+      SourceGeneration other,
+      ToLongFunction<SourceGeneration> getLookbackMicros) {
+    long lookbackMicros = getLookbackMicros.applyAsLong(target);
+    long originMicros = findOriginMicros(target.id());
+    if (target.id() == target.getFirstGroupingId()) {
+      for (int id : target.listGroupingIds()) {
+        if (findCounterpart(editor.getSource(id), other) == null) {
+          lookbackMicros =
+              Math.max(lookbackMicros, getLookbackMicros.applyAsLong(editor.getSource(id)));
+          originMicros = Math.min(originMicros, findOriginMicros(id));
+        }
+      }
+    }
     Continuity continuity = editor.getContinuity(target.id(), editor.nowMicros);
     DataVersion targetVersion = target.getServedVersion();
     DataVersion otherVersion = other.getServedVersion();
-    boolean isFirstLoad = otherVersion.number() != 0 && getReplacedNumber(other) == 0;
+    boolean isFirstLoad =
+        otherVersion.number() != 0 && getServedRecord(other).replacedNumber() == 0;
     long otherAsOfMicros = otherVersion.asOfMicros();
     if (!isFirstLoad && otherVersion.number() > targetVersion.number()) {
       // A load without a stated as-of time is dated earlier if it only drops the newest keys.
@@ -129,28 +216,41 @@ public final class ComparisonPlanner {
         new GenerationComparison.Generation(
             target.id(), targetVersion.tableId(), targetVersion.asOfMicros()),
         new GenerationComparison.Generation(other.id(), otherVersion.tableId(), otherAsOfMicros),
-        maxStalenessMicros,
+        lookbackMicros,
         continuity.getDeclaredCompleteUntilMicros(),
+        continuity.progress().findDeclaredOffsets(other.getFirstGroupingId()),
         isOtherOlder ? continuity.getBaselineMicros() : NONE,
         !isOtherOlder && isFirstLoad && continuity.getReachedMicros() >= otherAsOfMicros
             ? editor.getProgress(other.id()).historyUntilMicros()
-            : null);
+            : null,
+        isFirstLoad && isFirstWrite(other),
+        originMicros);
   }
 
-  /** Returns whether the served load of {@code source} did not advance its as-of time. */
-  boolean isReloaded(SourceGeneration source) {
-    int replacedNumber = getReplacedNumber(source);
-    long asOfMicros = source.getServedVersion().asOfMicros();
-    return replacedNumber != 0
-        && source.dataVersions().stream()
-            .anyMatch(old -> old.number() == replacedNumber && old.asOfMicros() >= asOfMicros);
+  private long findOriginMicros(int sourceId) {
+    return editor.getSource(sourceId).definition().isEventSource()
+        ? new EventCoverage(editor.getContinuity(sourceId, editor.nowMicros)).getOriginMicros()
+        : NONE;
   }
 
-  private int getReplacedNumber(SourceGeneration source) {
+  /** Returns whether no write preceded the served load, which would have dropped its tombstones. */
+  private boolean isFirstWrite(SourceGeneration source) {
+    DataChange.Load load = getServedRecord(source).load();
+    return load != null && !editor.getProgress(source.id()).isWrittenBefore(load.timeMicros());
+  }
+
+  /** Returns how many archived loads of {@code source} the served one did not advance. */
+  static long countReloads(SourceGeneration source) {
+    DataVersion served = source.getServedVersion();
+    return source.dataVersions().stream()
+        .filter(old -> old.number() < served.number() && old.asOfMicros() >= served.asOfMicros())
+        .count();
+  }
+
+  private DataHistory.Version getServedRecord(SourceGeneration source) {
     return editor
         .getDataHistory(source.definition().name())
-        .getVersion(source.id(), source.getServedVersion().number())
-        .replacedNumber();
+        .getVersion(source.id(), source.getServedVersion().number());
   }
 
   /** Returns the latest time of a change of {@code other} that {@code target} did not feed it. */

@@ -57,6 +57,10 @@ public final class Gates {
               checksSource ? checkView(viewId, requirement.features) : checkState(viewId)) {
             refusals.add(nameDeployments(offerSharedGap(refusal, plan, requirement), requirement));
           }
+          if (checksSource && requirement.retiredSourceId != null) {
+            checkReappliedSource(viewId, requirement.retiredSourceId)
+                .forEach(refusal -> refusals.add(nameDeployments(refusal, requirement)));
+          }
           for (int replacedId : requirement.replacedViewIds) {
             Refusal refusal = checkCoverage(viewId, replacedId, plan.minCoverage);
             if (refusal != null) {
@@ -155,6 +159,32 @@ public final class Gates {
     }
   }
 
+  /**
+   * A first write dates a new generation, but shows nothing of the rows that the retired one held.
+   * An aggregate needs no such check, because its windows must be complete.
+   */
+  private List<Refusal> checkReappliedSource(int viewId, int retiredSourceId) {
+    ViewGeneration view = editor.image.views.find(viewId);
+    if (view == null || view.definition().isAggregate()) {
+      return List.of();
+    }
+    Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
+    if (continuity.hasEarlierRows(view.definition().maxStaleness())) {
+      return List.of();
+    }
+    return List.of(
+        new Refusal(
+            ErrorCode.GENERATION_NOT_MAINTAINED,
+            "%s is not maintained: source %s stands in for the retired %s, and may lack its rows (rule 1); %s with a current snapshot, or, %s"
+                .formatted(
+                    editor.getViewName(viewId),
+                    editor.getSourceName(view.sourceId()),
+                    editor.getSourceName(retiredSourceId),
+                    continuity.formatLoad(),
+                    continuity.formatDeclaration(evidence.gatheredMicros())),
+            RefusalReason.DATA_LOST));
+  }
+
   /** Without an initial load, a source's new generation is READY before its producer has moved. */
   private void checkFirstRows(
       ViewGeneration view, SourceGeneration source, List<Refusal> refusals) {
@@ -164,9 +194,7 @@ public final class Gates {
       return;
     }
     for (int olderId : editor.sources.getUnretiredIds(source.definition().name())) {
-      SourceProgress older = editor.getProgress(olderId);
-      boolean hasRows = older.isWritten() || older.newestEventMicros() != SourceProgress.NONE;
-      if (olderId < source.id() && hasRows) {
+      if (olderId < source.id() && editor.getProgress(olderId).mayHaveRows()) {
         refusals.add(
             new Refusal(
                 ErrorCode.GENERATION_NOT_READY,
@@ -246,7 +274,7 @@ public final class Gates {
           ? refusal
           : refusal.withMessage(
               refusal.message()
-                  + ". --accept-shared-gap does not apply, because an active route does not read this source generation");
+                  + ". --accept-shared-gap does not apply, because an active route does not read this source generation, or reads another generation of the source too");
     }
     List<String> names = Objects.requireNonNullElse(rollback.deployments(), List.of());
     StringJoiner command = new StringJoiner(" ").add("genlock rollback");

@@ -11,6 +11,7 @@ import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.rollout.ComparisonPlanner.Pairing;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.ComparisonEvidence;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,7 @@ public final class KeyGate {
   private static final long DEFAULT_WAIT_MICROS =
       TimeUnit.MICROSECONDS.convert(AdminOptions.DEFAULT_TIMEOUT);
 
-  final ComparisonPlanner comparisons;
+  private final ComparisonPlanner comparisons;
   private final CatalogEditor editor;
   private final Evidence evidence;
   private final ComparisonEvidence.@Nullable Start start;
@@ -60,22 +62,22 @@ public final class KeyGate {
   /** Returns the refusals of a rollout to a view of {@code target} with that staleness bound. */
   List<Refusal> listRefusals(SourceGeneration target, long maxStalenessMicros) {
     boolean isCompared = start != null || evidence.comparisons().targetIds().contains(target.id());
-    List<SourceGeneration> others = isCompared ? comparisons.listOthers(target) : List.of();
-    if (others.isEmpty()) {
-      return List.of();
-    }
+    List<Pairing> pairings = isCompared ? comparisons.listPairings(target) : List.of();
     List<Refusal> refusals =
         new ArrayList<>(
-            refusalsBySourceId.computeIfAbsent(
-                target.id(),
-                _ -> compareKeys(target, others, comparisons.getMaxStalenessMicros(target))));
-    for (SourceGeneration other : others) {
-      long expiredMicros = findExpiredMicros(target, other);
-      if (expiredMicros > subtractFromNow(maxStalenessMicros)) {
-        String problem =
-            "cannot be compared with %s (rule 1), whose retention has removed the rows up to %s"
-                .formatted(getName(other), Timestamps.format(expiredMicros));
-        refusals.add(createRefusal(RefusalReason.DATA_LOST, target, problem));
+            pairings.isEmpty()
+                ? List.of()
+                : refusalsBySourceId.computeIfAbsent(
+                    target.id(), _ -> compareKeys(pairings, comparisons::getMaxStalenessMicros)));
+    for (Pairing pairing : pairings) {
+      for (SourceGeneration other : pairing.others()) {
+        long expiredMicros = findExpiredMicros(pairing.target(), other);
+        if (expiredMicros > subtractFromNow(maxStalenessMicros)) {
+          String problem =
+              "cannot be compared with %s (rule 1), whose retention has removed the rows up to %s"
+                  .formatted(getName(other), Timestamps.format(expiredMicros));
+          refusals.add(createRefusal(RefusalReason.DATA_LOST, target, problem));
+        }
       }
     }
     return refusals;
@@ -101,12 +103,19 @@ public final class KeyGate {
         continuity.progress().snapshotMicros(), continuity.getDeclaredCompleteUntilMicros());
   }
 
-  /** Returns the refusals for the keys of {@code others} that {@code target} misses. */
+  /** Returns the refusals for the keys that the targets of {@code pairings} miss. */
   List<Refusal> compareKeys(
-      SourceGeneration target, List<SourceGeneration> others, long maxStalenessMicros) {
+      List<Pairing> pairings, ToLongFunction<SourceGeneration> getLookbackMicros) {
+    return pairings.stream()
+        .flatMap(pairing -> compareKeys(pairing, getLookbackMicros).stream())
+        .toList();
+  }
+
+  private List<Refusal> compareKeys(
+      Pairing pairing, ToLongFunction<SourceGeneration> getLookbackMicros) {
+    SourceGeneration target = pairing.target();
     List<Refusal> refusals = new ArrayList<>();
-    List<GenerationComparison> requests = new ArrayList<>();
-    for (SourceGeneration other : others) {
+    for (SourceGeneration other : pairing.others()) {
       if (!reports.containsKey(other.id()) || !reports.containsKey(target.id())) {
         return createUnavailable(evidence.describeMissing(getName(other)));
       }
@@ -115,13 +124,13 @@ public final class KeyGate {
             "source %s is switching its data version; retry"
                 .formatted(getName(ComparisonPlanner.isSwitching(other) ? other : target)));
       }
-      GenerationComparison request = comparisons.createRequest(target, other, maxStalenessMicros);
-      if (other.keyspaceId() == target.keyspaceId()) {
-        requests.add(request);
-      } else {
-        refusals.addAll(compareNewestRows(target, other, request));
+      if (other.keyspaceId() != target.keyspaceId()) {
+        refusals.addAll(
+            compareNewestRows(
+                target, other, comparisons.createRequest(target, other, getLookbackMicros)));
       }
     }
+    List<GenerationComparison> requests = comparisons.listRequests(pairing, getLookbackMicros);
     if (!evidence.comparisons().requests().containsAll(requests)) {
       refusals.add(
           new Refusal(
@@ -174,8 +183,7 @@ public final class KeyGate {
         otherAsOfMicros > targetAsOfMicros
             ? request.historyUntilMicros() == null
             : other.getServedVersion().number() > target.getServedVersion().number()
-                && comparisons.isReloaded(other)
-                && !comparisons.isReloaded(target);
+                && ComparisonPlanner.countReloads(other) > ComparisonPlanner.countReloads(target);
     if (hasLaterSnapshot && otherAsOfMicros > floorMicros) {
       String problem =
           "cannot be compared with %s (rule 4), which has other entities and a later snapshot"
@@ -187,17 +195,23 @@ public final class KeyGate {
         start == null
             ? Math.min(newestMicros, subtractFromNow(DEFAULT_WAIT_MICROS))
             : start.newestEventMicros().getOrDefault(other.id(), newestMicros);
-    if (newestMicros <= Math.max(floorMicros, targetAsOfMicros)) {
+    // A late event or a retraction advances no newest row, so any write of events needs a
+    // statement.
+    boolean isEventSource = target.definition().isEventSource();
+    long changeMicros =
+        isEventSource ? comparisons.getLastChangeMicros(target, other) : newestMicros;
+    if (changeMicros <= Math.max(floorMicros, targetAsOfMicros)) {
       return List.of();
     }
     // Pushes count here even beside a session, which proves nothing about their producer.
     Continuity continuity = getContinuity(target);
-    if ((continuity.hasPushInput()
+    if ((isEventSource
+            || continuity.hasPushInput()
             || continuity.progress().pushes().getLastMicros() > getStatedMicros(target))
         && request.declaredUntilMicros() < subtractFromNow(DECLARATION_LIFETIME_MICROS)) {
       String problem =
-          "cannot be compared with %s (rule 4), which has other entities, and pushes do not show whether it has received every row"
-              .formatted(getName(other));
+          "cannot be compared with %s (rule 4), which has other entities, and %s do not show whether it has received every row"
+              .formatted(getName(other), isEventSource ? "the newest events" : "pushes");
       return List.of(createRefusal(RefusalReason.KEYS_NOT_COMPARABLE, target, problem));
     }
     return editor.getProgress(target.id()).newestEventMicros() < newestMicros
@@ -231,11 +245,12 @@ public final class KeyGate {
       long untilMicros) {
     return new Refusal(
         ErrorCode.GENERATION_NOT_MAINTAINED,
-        "source %1$s %2$s; %3$srun 'genlock load %1$s FILES --mode replace --as-of TIME' with a current snapshot, or, %4$s"
+        "source %1$s %2$s; %3$s%4$s with a current snapshot, or, %5$s"
             .formatted(
                 editor.getWholeSourceName(target.id()),
                 problem,
                 firstHint,
+                getContinuity(target).formatLoad(),
                 getContinuity(target).formatDeclaration(untilMicros)),
         reason);
   }

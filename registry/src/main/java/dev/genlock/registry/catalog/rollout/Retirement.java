@@ -2,20 +2,23 @@ package dev.genlock.registry.catalog.rollout;
 
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.GenerationComparison;
+import dev.genlock.registry.catalog.rollout.ComparisonPlanner.Pairing;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.ComparisonEvidence;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Keeps the verdict of rule 4 when source generations are retired. Their rows are its evidence, so
@@ -24,28 +27,29 @@ import java.util.Set;
 public final class Retirement {
   private final CatalogEditor editor;
 
-  /** The retired generations that each remaining one is compared with, by the latter's id. */
-  private final Map<Integer, List<SourceGeneration>> retiredByTargetId = new LinkedHashMap<>();
+  private final ComparisonPlanner comparisons;
+
+  /** The pairings of each remaining generation with the retired ones, by the former's id. */
+  private final Map<Integer, List<Pairing>> pairingsByTargetId = new LinkedHashMap<>();
 
   public Retirement(CatalogEditor editor, Set<Integer> retiredIds) {
     this.editor = editor;
-    Map<String, List<SourceGeneration>> retiredByName = new LinkedHashMap<>();
-    for (int id : retiredIds) {
-      SourceGeneration source = editor.image.sources.find(id);
-      if (source != null) {
-        retiredByName
-            .computeIfAbsent(source.definition().name(), _ -> new ArrayList<>())
-            .add(source);
-      }
-    }
-    for (List<SourceGeneration> retired : retiredByName.values()) {
-      for (SourceGeneration target : editor.getGenerations(retired.getFirst())) {
-        if (!retiredIds.contains(target.id())) {
-          retiredByTargetId.put(
-              target.id(), retired.stream().filter(other -> isEvidence(target, other)).toList());
-        }
-      }
-    }
+    comparisons = new ComparisonPlanner(editor);
+    retiredIds.stream()
+        .map(editor.image.sources::find)
+        .filter(Objects::nonNull)
+        .map(source -> Names.removeGroupingSuffix(source.definition().name()))
+        .distinct()
+        .flatMap(name -> editor.listGroupingIds(name).stream())
+        .filter(id -> !retiredIds.contains(id))
+        .map(editor::getSource)
+        .forEach(
+            target ->
+                pairingsByTargetId.put(
+                    target.id(),
+                    comparisons.listPairings(
+                        target,
+                        other -> retiredIds.contains(other.id()) && isEvidence(target, other))));
   }
 
   /**
@@ -54,35 +58,26 @@ public final class Retirement {
    * row that precedes its baseline.
    */
   private boolean isEvidence(SourceGeneration target, SourceGeneration other) {
-    return ComparisonPlanner.isSeparate(target, other)
-        && (other.id() > target.id()
-            || editor.getContinuity(target.id(), editor.nowMicros).getBaselineMicros() != NONE);
+    return other.id() > target.id() || editor.getProgress(target.id()).getBaselineMicros() != NONE;
   }
 
   /** Returns the comparisons that it needs. They also cover views that are defined later. */
   public ComparisonEvidence planComparisons() {
-    ComparisonPlanner comparisons = new ComparisonPlanner(editor);
     Set<GenerationComparison> requests = new LinkedHashSet<>();
-    retiredByTargetId.forEach(
-        (id, retired) -> {
-          SourceGeneration target = editor.getSource(id);
-          requests.addAll(
-              comparisons.listRequests(
-                  target, retired, ComparisonPlanner.getRetentionMicros(target)));
-        });
-    return new ComparisonEvidence(retiredByTargetId.keySet(), requests, null);
+    pairingsByTargetId.values().stream()
+        .flatMap(List::stream)
+        .map(pairing -> comparisons.listRequests(pairing, ComparisonPlanner::getRetentionMicros))
+        .forEach(requests::addAll);
+    return new ComparisonEvidence(pairingsByTargetId.keySet(), requests, null);
   }
 
   /** Returns the refusals by rule 4, by the id of each remaining generation. */
   public Map<Integer, List<Refusal>> compareKeys(Evidence evidence) {
     KeyGate gate = new KeyGate(editor, evidence);
     Map<Integer, List<Refusal>> refusals = new LinkedHashMap<>();
-    retiredByTargetId.forEach(
-        (id, retired) -> {
-          SourceGeneration target = editor.getSource(id);
-          refusals.put(
-              id, gate.compareKeys(target, retired, ComparisonPlanner.getRetentionMicros(target)));
-        });
+    pairingsByTargetId.forEach(
+        (id, pairings) ->
+            refusals.put(id, gate.compareKeys(pairings, ComparisonPlanner::getRetentionMicros)));
     return refusals;
   }
 
@@ -98,23 +93,25 @@ public final class Retirement {
   }
 
   private void recordLoss(KeyGate gate, int targetId, boolean hasMissedRows) {
-    SourceGeneration target = editor.getSource(targetId);
-    List<SourceGeneration> retired = retiredByTargetId.getOrDefault(targetId, List.of());
-    long statedMicros = gate.getStatedMicros(target);
+    long statedMicros = gate.getStatedMicros(editor.getSource(targetId));
     long lostMicros = hasMissedRows ? statedMicros + 1 : NONE;
-    for (SourceGeneration other : retired) {
-      long changeMicros = gate.comparisons.getLastChangeMicros(target, other);
-      // The comparison ends at the snapshot or declaration, which a data rollback can take back.
-      lostMicros =
-          Math.max(lostMicros, hasMissedRows ? changeMicros : Math.min(changeMicros, statedMicros));
-      lostMicros = Math.max(lostMicros, gate.findExpiredMicros(target, other));
+    Set<Integer> retiredNumbers = new TreeSet<>();
+    for (Pairing pairing : pairingsByTargetId.getOrDefault(targetId, List.of())) {
+      for (SourceGeneration other : pairing.others()) {
+        long changeMicros = comparisons.getLastChangeMicros(pairing.target(), other);
+        // The comparison ends at the snapshot or declaration, which a data rollback can take back.
+        lostMicros =
+            Math.max(
+                lostMicros, hasMissedRows ? changeMicros : Math.min(changeMicros, statedMicros));
+        lostMicros = Math.max(lostMicros, gate.findExpiredMicros(pairing.target(), other));
+        retiredNumbers.add(other.number());
+      }
     }
     if (lostMicros != NONE) {
       long untilMicros = lostMicros;
       String cause =
           "it may have missed rows of generation %s, which is retired"
-              .formatted(
-                  Messages.formatList(retired.stream().map(SourceGeneration::number).toList()));
+              .formatted(Messages.formatList(retiredNumbers));
       editor.editProgress(targetId, progress -> progress.recordLoss(untilMicros, cause));
     }
   }

@@ -8,9 +8,11 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.RouteHistory.Step;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class RollbackPlanner {
   private final List<Route> leftRoutes = new ArrayList<>();
   private final List<Route> leftInactiveRoutes = new ArrayList<>();
   private final List<Model> leftModels = new ArrayList<>();
+  private final Set<Integer> rememberedViewIds = new HashSet<>();
   private Deployment admitted;
   private @Nullable Route activeRoute;
   private @Nullable String activeModel;
@@ -101,6 +104,11 @@ final class RollbackPlanner {
     }
   }
 
+  /** Returns the view generations that the undone steps name, which may have been retired. */
+  Set<Integer> getRememberedViewIds() {
+    return rememberedViewIds;
+  }
+
   /** Returns when the routes that were reached stopped being served. */
   long getReplacedMicros() {
     return history.steps().get(stepCount).timeMicros();
@@ -160,6 +168,10 @@ final class RollbackPlanner {
     leftModels.add(new Model(activeRoute, activeModel));
     activeRoute = step.activeRoute();
     activeModel = step.activeModel();
+    step.otherRoutes().forEach(route -> rememberedViewIds.addAll(route.viewIds()));
+    if (activeRoute != null) {
+      rememberedViewIds.addAll(activeRoute.viewIds());
+    }
     for (Route route : step.otherRoutes()) {
       Route current = admitted.findRoute(route.manifestId());
       if (current != null && !(skipAbandoned && step.isAbandoned(route))) {

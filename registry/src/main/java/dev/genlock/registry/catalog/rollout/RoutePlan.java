@@ -41,8 +41,14 @@ public final class RoutePlan {
     /** The features of an aggregate that its new routes read. Empty stands for all. */
     final BitSet features = new BitSet();
 
-    /** Whether each deployment that newly routes to it reads its source in its active route. */
+    /**
+     * Whether each deployment that newly routes to it reads its source generation, and no other one
+     * of that source, in its active route.
+     */
     boolean sharesSource = true;
+
+    /** The retired source generation that a route of the rollback read instead of its own. */
+    @Nullable Integer retiredSourceId;
   }
 
   final List<Change> changes = new ArrayList<>();
@@ -95,10 +101,8 @@ public final class RoutePlan {
   /** Returns the source generations whose progress the gates need. */
   public List<Integer> getNeededSourceIds() {
     Set<Integer> ids = new TreeSet<>();
-    for (int targetId : getTargetSourceIds()) {
-      editor.getGenerations(editor.getSource(targetId)).forEach(source -> ids.add(source.id()));
-      ids.add(editor.getSource(targetId).getFirstGroupingId());
-    }
+    ComparisonPlanner comparisons = new ComparisonPlanner(editor);
+    getTargetSourceIds().forEach(id -> ids.addAll(comparisons.listNeededIds(id)));
     return List.copyOf(ids);
   }
 
@@ -128,8 +132,7 @@ public final class RoutePlan {
       RouteHistory history,
       @Nullable String requestedManifestId) {
     Route activeBefore = before.findActiveRoute();
-    Set<Integer> sharedIds =
-        rollback == null ? Set.of() : Routes.listActiveSourceIds(editor, before);
+    Set<Integer> sharedIds = rollback == null ? Set.of() : Routes.listSoleSourceIds(editor, before);
     Map<String, Route> unmatchedRoutes = new LinkedHashMap<>();
     before.routes().forEach(route -> unmatchedRoutes.put(route.manifestId(), route));
     for (Route route : after.routes()) {
@@ -142,6 +145,18 @@ public final class RoutePlan {
       }
     }
     changes.add(new Change(after, history, List.copyOf(unmatchedRoutes.keySet())));
+  }
+
+  /** Notes which of {@code viewIds}, from a rollback's history, now read another source. */
+  void markReappliedSources(Set<Integer> viewIds) {
+    for (int viewId : viewIds) {
+      int resolvedId = editor.resolveViewId(viewId);
+      int sourceId = editor.views.get(viewId).sourceId();
+      Requirement requirement = requirements.get(resolvedId);
+      if (requirement != null && editor.views.get(resolvedId).sourceId() != sourceId) {
+        requirement.retiredSourceId = sourceId;
+      }
+    }
   }
 
   Requirement getRequirement(int viewId) {

@@ -214,6 +214,7 @@ public final class RoutePlanner {
             after = after.withWatch(null);
           }
           plan.addChange(before, after, history, after.activeManifestId());
+          plan.markReappliedSources(rollbackPlanner.getRememberedViewIds());
         });
     return plan;
   }

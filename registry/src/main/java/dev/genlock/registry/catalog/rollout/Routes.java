@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.rollout;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
@@ -49,6 +52,21 @@ final class Routes {
       }
     }
     return ids;
+  }
+
+  /**
+   * Like {@link #listActiveSourceIds}, without the sources of which it reads several generations.
+   */
+  static Set<Integer> listSoleSourceIds(CatalogEditor editor, Deployment deployment) {
+    Set<Integer> ids = listActiveSourceIds(editor, deployment);
+    SetMultimap<String, Integer> numbersByName = HashMultimap.create();
+    ids.forEach(id -> numbersByName.put(getWholeName(editor, id), editor.getSource(id).number()));
+    ids.removeIf(id -> numbersByName.get(getWholeName(editor, id)).size() > 1);
+    return ids;
+  }
+
+  private static String getWholeName(CatalogEditor editor, int sourceId) {
+    return Names.removeGroupingSuffix(editor.getSource(sourceId).definition().name());
   }
 
   static Deployment removeRoute(Deployment deployment, String manifestId) {
