@@ -123,13 +123,17 @@ public final class DeltaReader implements TableReader {
     int[] indexes = fields.stream().map(StructField::getName).mapToInt(schema::indexOf).toArray();
     Map<String, String> partitionTexts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     partitionTexts.putAll(InternalScanFileUtils.getPartitionValues(file));
+    boolean hasColumnMapping =
+        ColumnMapping.isColumnMappingModeEnabled(ScanStateRow.getColumnMappingMode(state));
     @Nullable Object[] partitionValues = new Object[indexes.length];
     for (int column = 0; column < indexes.length; column++) {
       if (indexes[column] < 0) {
         StructField field = fields.get(column);
         partitionValues[column] =
             parsePartitionValue(
-                field.getDataType(), partitionTexts.get(ColumnMapping.getPhysicalName(field)));
+                field.getDataType(),
+                partitionTexts.get(
+                    hasColumnMapping ? ColumnMapping.getPhysicalName(field) : field.getName()));
       }
     }
     FileStatus status = InternalScanFileUtils.getAddFileStatus(file);

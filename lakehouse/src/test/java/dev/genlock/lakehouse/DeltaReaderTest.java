@@ -35,6 +35,7 @@ class DeltaReaderTest extends TableFixture {
   private static final int DELETION_VECTOR_MAGIC = 1681511377;
 
   private String partitionType = "date";
+  private Map<String, String> partitionMetadata = Map.of();
   private DataLocation table;
   private int commitCount;
 
@@ -105,6 +106,16 @@ class DeltaReaderTest extends TableFixture {
     commitActions(Map.of("add", writeFile("a.parquet", text, 0, 1)));
 
     assertThat(readRows(table.toString(), "day:" + type)).containsExactly("[" + expected + "]");
+  }
+
+  @Test
+  void physicalNameIsIgnoredWithoutColumnMapping() throws IOException {
+    partitionMetadata = Map.of("delta.columnMapping.physicalName", "col-1");
+    createTable(false, "deletionVectors");
+    commitActions(Map.of("add", writeFile("a.parquet", "2027-01-01", 0, 1)));
+
+    assertThat(readRows(table.toString(), "day:timestamp"))
+        .containsExactly("[2027-01-01T00:00:00Z]");
   }
 
   @Test
@@ -194,7 +205,15 @@ class DeltaReaderTest extends TableFixture {
         List.of(
             createField("id", "long"),
             createField("time", "timestamp"),
-            createField("day", partitionType),
+            Map.of(
+                "name",
+                "day",
+                "type",
+                partitionType,
+                "nullable",
+                true,
+                "metadata",
+                partitionMetadata),
             createField(
                 "scores", Map.of("type", "array", "elementType", "float", "containsNull", true)),
             createField(
