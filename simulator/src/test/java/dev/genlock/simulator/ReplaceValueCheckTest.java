@@ -7,6 +7,7 @@ import dev.genlock.client.ReplaceLoad;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.codec.MessageCodec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Replace loads that do not come from the file loader. */
 class ReplaceValueCheckTest extends SourceClusterFixture {
@@ -69,6 +71,18 @@ class ReplaceValueCheckTest extends SourceClusterFixture {
     awaitResult(writer.writeAsync(createRows(0, 10, "newer")));
 
     assertThat(awaitResult(load.sealAsync()).state()).isEqualTo(DataChangeReply.State.SERVED);
+  }
+
+  @Test
+  void requestOfThePreviousReleaseIsNotCheckedAgain() {
+    AdminRequest.BeginReplace request =
+        new AdminRequest.BeginReplace("orders", 1, getNow(), getNow(), 0, 0, 1.0, List.of());
+    ObjectNode previous = MessageCodec.encodeTree(request).asObject();
+    assertThat(previous.remove("needsValueChecks").asBoolean()).isTrue();
+
+    assertThat(
+            MessageCodec.decodeTree(previous, AdminRequest.BeginReplace.class).needsValueChecks())
+        .isFalse();
   }
 
   @Test

@@ -134,7 +134,7 @@ public final class FileLoader {
             input.listFileNames())
         .withSampleRows(validated.getSampleRows())
         .withCompleteSince(findSnapshotStart(validated))
-        .withValuesChecked(true);
+        .withNeedsValueChecks(false);
   }
 
   private LoadResult replaceRows(RowStatistics validated) {

@@ -423,7 +423,8 @@ public sealed interface AdminRequest<R> {
    * @param completeSince as in {@link SealLoad}
    * @param maxNullFraction the highest share of nulls in any column. With null, only a column that
    *     has no value is refused, and only if the served rows have one.
-   * @param valuesChecked true if the caller has applied the value checks to its rows already
+   * @param needsValueChecks false if the caller has applied the value checks to its rows already,
+   *     and in the requests of release 0.4.0, whose loader does so
    */
   @SuppressWarnings("ArrayRecordComponent")
   @Copyable
@@ -439,7 +440,7 @@ public sealed interface AdminRequest<R> {
       byte @Nullable [] sampleRows,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxNullFraction,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean valuesChecked)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean needsValueChecks)
       implements BeginDataChange, AdminRequestBeginReplaceBuilder.With {
     public BeginReplace(
         String source,
@@ -484,7 +485,7 @@ public sealed interface AdminRequest<R> {
           sampleRows,
           null,
           null,
-          false);
+          true);
     }
   }
 

@@ -128,9 +128,9 @@ public final class DataChangeManager {
     for (int fedId : editor.listFedIds(source)) {
       rowCounts.put(fedId, request.rowCount());
       int sampleSize =
-          request.valuesChecked()
-              ? 0
-              : ReplaceValueCheck.computeSampleSize(editor, editor.getSource(fedId));
+          request.needsValueChecks()
+              ? ReplaceValueCheck.computeSampleSize(editor, editor.getSource(fedId))
+              : 0;
       parts.add(
           stageVersion(editor, fedId, number, asOfMicros, DataVersion.State.LOADING, sampleSize));
     }
