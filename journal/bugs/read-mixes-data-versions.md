@@ -24,7 +24,7 @@ In a cluster with long rounds, that period lasts up to a round even without a fa
 - Answering from the staged table of a shard that has not switched. A later read of one key would then return the older row, so rows would not be linearizable.
 - Switching all replicas at one time on the reference clock, at least a lease after the seal. It keeps reads available and unmixed. It was not built, because it replaces [the rename](../data-versions.md) by two readable versions in every replica.
 
-**Not covered.** Two views of one source in a read of one vector are still read at two instants, as [the guarantees](../../docs/guarantees.md) say. The history checker does not check this rule; the random scenarios only exercise its path.
+**Not covered.** Two views of one source with the same key are still read at two instants, as [the guarantees](../../docs/guarantees.md) say. The history checker does not check this rule; the random scenarios only exercise its path.
 
 **Later fix.** Each discarded reply still counted against the read's size limit and the gateway's memory budget: 28,492 bytes after a wait of 1 s, for rows of 2,772 bytes.
 A large read could thus fail as too large during a switch. A call now subtracts the replies that it discards, also when it restarts, and reports only growth of its peak.

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
+import dev.genlock.client.FeatureVector;
+import dev.genlock.client.KeyColumn;
 import dev.genlock.client.ReplaceLoad;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Instant;
@@ -33,6 +36,32 @@ class VersionSwitchTest extends SourceClusterFixture {
     CompletableFuture<?> seal = sealEmptyLoad(storeCount);
 
     assertUnmixedReadsUntil(seal);
+  }
+
+  @Test
+  void aliasesOfOneVectorHaveOneDataVersion() {
+    startCluster(6);
+    Manifest manifest =
+        callAdmin(
+            new AdminRequest.CreateManifest(
+                List.of("pickup=orders_view@1:text", "dropoff=orders_view@1:text"), false));
+    callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", manifest.id()), 0.0));
+    reader = awaitResult(client.openReaderAsync("eta", manifest));
+    List<String> keyNames = reader.getKeyColumns().stream().map(KeyColumn::name).toList();
+    CompletableFuture<?> seal = sealEmptyLoad();
+
+    while (!seal.isDone()) {
+      List<CompletableFuture<FeatureVector>> reads =
+          IntStream.range(1, KEY_COUNT)
+              .mapToObj(
+                  key ->
+                      reader.getVectorAsync(Map.of(keyNames.get(0), key - 1, keyNames.get(1), key)))
+              .toList();
+      assertThat(reads)
+          .map(this::awaitResult)
+          .allMatch(vector -> vector.isPresent(0) == vector.isPresent(1));
+    }
+    awaitResult(seal);
   }
 
   @Test
@@ -76,6 +105,10 @@ class VersionSwitchTest extends SourceClusterFixture {
   private CompletableFuture<?> sealEmptyLoad(int storeCount) {
     startCluster(storeCount);
     reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    return sealEmptyLoad();
+  }
+
+  private CompletableFuture<?> sealEmptyLoad() {
     Instant asOf = getNow();
     ReplaceLoad emptyLoad =
         awaitResult(

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Keeps a read of several vectors from holding rows of two data versions of one source. Shards
- * switch one by one, so the keys of a reply with an older version must be read again. Loop only.
+ * Keeps a read of several keys from holding rows of two data versions of one source. Shards switch
+ * one by one, so the keys of a reply with an older version must be read again. Loop only.
  */
 final class DataVersionCheck {
   /** Pairs of a source's id and the id of its newest data version in any reply. */

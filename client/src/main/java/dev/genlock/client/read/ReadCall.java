@@ -62,7 +62,7 @@ public abstract class ReadCall implements ReadTiming {
   /** The offset of each row in its lookup's reply, or {@link #NO_ROW}. */
   public final int[] rowOffsets;
 
-  /** Null if each key group has one key, whose rows come from one reply and one shard. */
+  /** Null if each source is read with one key, whose rows come from one reply and one shard. */
   final @Nullable DataVersionCheck dataVersions;
 
   /** By request field, then by vector: the encoded value. */
@@ -184,7 +184,8 @@ public abstract class ReadCall implements ReadTiming {
       lookups = distinct.toArray(new KeyLookup[0]);
     }
     rowOffsets = new int[rowCount];
-    dataVersions = lookups.length > groups.length ? new DataVersionCheck() : null;
+    dataVersions =
+        lookups.length > groups.length || readPlan.hasSharedSource ? new DataVersionCheck() : null;
   }
 
   /** Receives the status ordinal of each row. Only one of this and {@link #onFailure} is called. */

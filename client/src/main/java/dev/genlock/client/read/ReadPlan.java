@@ -7,6 +7,7 @@ import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.FeatureView;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -92,6 +94,9 @@ public final class ReadPlan {
   final boolean[] int64Columns;
   final KeyCodec[] columnCodecs;
   final KeyGroup[] groups;
+
+  /** Whether two groups read one source, through aliases or through its groupings. */
+  final boolean hasSharedSource;
 
   /**
    * The layout of each accepted generation, by fingerprint. Creating one hashes its definition, so
@@ -173,10 +178,20 @@ public final class ReadPlan {
     keyColumns = List.copyOf(columns);
     columnCodecs = codecs.toArray(new KeyCodec[0]);
     groups = keyGroups.toArray(new KeyGroup[0]);
+    List<String> sourceNames = keyGroups.stream().flatMap(this::streamSourceNames).toList();
+    hasSharedSource = new HashSet<>(sourceNames).size() < sourceNames.size();
     int64Columns = new boolean[columns.size()];
     for (int i = 0; i < int64Columns.length; i++) {
       int64Columns[i] = columns.get(i).type() == ValueType.INT64;
     }
+  }
+
+  private Stream<String> streamSourceNames(KeyGroup group) {
+    return IntStream.of(group.bindingIndexes)
+        .mapToObj(manifest.views()::get)
+        .flatMap(binding -> binding.generations().stream())
+        .map(generation -> Names.removeGroupingSuffix(generation.definition().source().name()))
+        .distinct();
   }
 
   /** Returns the selected features by the index of their request view. */

@@ -191,8 +191,10 @@ final class ReadExecutor {
       if (planner.skipped[lookup]) {
         continue;
       }
-      // No two sources have a data version with the same id.
-      int versionId = planner.lookups.getDataVersionId(lookup);
+      // No two sources have a data version with the same id. The ids of an event source's groupings
+      // are consecutive, and so are those of each of its versions, so all report the first one's.
+      int groupingIndex = planner.getGroupingIndex(lookup);
+      int versionId = planner.lookups.getDataVersionId(lookup) - groupingIndex;
       int position = start;
       while (position < end && LittleEndian.getInt(output, position + Integer.BYTES) != versionId) {
         position += ReadFrames.DATA_VERSION_BYTES;
@@ -200,7 +202,7 @@ final class ReadExecutor {
       if (position == end) {
         end += ReadFrames.DATA_VERSION_BYTES;
         reserveOutput(end);
-        LittleEndian.putInt(output, position, planner.getSourceId(lookup));
+        LittleEndian.putInt(output, position, planner.getSourceId(lookup) - groupingIndex);
         LittleEndian.putInt(output, position + Integer.BYTES, versionId);
       }
     }

@@ -51,6 +51,7 @@ final class ReadPlanner {
   // The views of their groups.
   private ViewProjector[] projectors = new ViewProjector[0];
   private int[] sourceIds = new int[0];
+  private int[] groupingIndexes = new int[0];
   private int[] viewIds = new int[0];
   private long[] backfillEpochs = new long[0];
   private int viewCount;
@@ -118,6 +119,10 @@ final class ReadPlanner {
 
   int getSourceId(int lookup) {
     return sourceIds[viewIndexes[lookup]];
+  }
+
+  int getGroupingIndex(int lookup) {
+    return groupingIndexes[viewIndexes[lookup]];
   }
 
   ShardState getShardState(int lookup) {
@@ -409,6 +414,7 @@ final class ReadPlanner {
     int view = viewCount++;
     projectors[view] = projector;
     sourceIds[view] = route.getSourceId(viewIndex);
+    groupingIndexes[view] = route.getGroupingIndex(viewIndex);
     viewIds[view] = viewId;
     backfillEpochs[view] = route.getBackfillEpoch(viewIndex);
     return Plan.PLANNED;
@@ -418,6 +424,7 @@ final class ReadPlanner {
     if (count > viewIds.length) {
       projectors = Arrays.copyOf(projectors, 2 * count);
       sourceIds = Arrays.copyOf(sourceIds, 2 * count);
+      groupingIndexes = Arrays.copyOf(groupingIndexes, 2 * count);
       viewIds = Arrays.copyOf(viewIds, 2 * count);
       backfillEpochs = Arrays.copyOf(backfillEpochs, 2 * count);
     }

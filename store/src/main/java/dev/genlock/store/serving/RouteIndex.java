@@ -186,6 +186,7 @@ final class RouteIndex {
             new ServingRoute.View(
                 viewId,
                 readable.sourceId(),
+                readable.definition().source().getGroupingIndex(),
                 readable.keyspaceId(),
                 readable.backfillEpoch(),
                 withheld));

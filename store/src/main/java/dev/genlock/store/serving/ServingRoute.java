@@ -46,9 +46,14 @@ final class ServingRoute {
   final AtomicLong lastReadMicros;
 
   record View(
-      int viewId, int sourceId, int keyspaceId, long backfillEpoch, BitSet withheldFeatures) {
+      int viewId,
+      int sourceId,
+      int groupingIndex,
+      int keyspaceId,
+      long backfillEpoch,
+      BitSet withheldFeatures) {
     View(int viewId, int sourceId, int keyspaceId, long backfillEpoch) {
-      this(viewId, sourceId, keyspaceId, backfillEpoch, new BitSet());
+      this(viewId, sourceId, 0, keyspaceId, backfillEpoch, new BitSet());
     }
   }
 
@@ -62,7 +67,7 @@ final class ServingRoute {
     int index = 0;
     for (View view : routeViews) {
       views[index] = (long) view.viewId << Integer.SIZE | Integer.toUnsignedLong(view.sourceId);
-      views[index + 1] = view.keyspaceId;
+      views[index + 1] = (long) view.groupingIndex << Integer.SIZE | view.keyspaceId;
       views[index + 2] = view.backfillEpoch;
       index += VIEW_LENGTH;
     }
@@ -105,6 +110,10 @@ final class ServingRoute {
 
   int getSourceId(int viewIndex) {
     return (int) views[VIEW_LENGTH * viewIndex];
+  }
+
+  int getGroupingIndex(int viewIndex) {
+    return (int) (views[VIEW_LENGTH * viewIndex + 1] >> Integer.SIZE);
   }
 
   int getKeyspaceId(int viewIndex) {
