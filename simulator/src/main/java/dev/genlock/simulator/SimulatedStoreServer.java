@@ -77,6 +77,9 @@ final class SimulatedStoreServer implements Server {
 
   private final SortedMap<Double, Long> memoryFaultEndNanosByFraction = new TreeMap<>();
 
+  /** Lengthens the warm-up of each later process. */
+  long warmupNanos;
+
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private int diskCount;
@@ -180,7 +183,8 @@ final class SimulatedStoreServer implements Server {
               });
           node.setWarmingUp(true);
           loop.schedule(
-              loop.getRandom().nextLong(MAX_WARMUP_NANOS), () -> node.setWarmingUp(false));
+              warmupNanos + loop.getRandom().nextLong(MAX_WARMUP_NANOS),
+              () -> node.setWarmingUp(false));
           try {
             node.start();
           } catch (SimulatedDisk.CorruptionException _) {
@@ -249,6 +253,10 @@ final class SimulatedStoreServer implements Server {
 
   Address getClientAddress() {
     return settings.clientAddress();
+  }
+
+  long getTableBytes() {
+    return getTableBytes.getAsLong();
   }
 
   Address getPeerAddress() {

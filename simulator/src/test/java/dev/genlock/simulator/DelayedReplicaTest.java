@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes 1 to 3 vote, and the nodes 4 to 6 hold delayed replicas. Times are simulated. */
 class DelayedReplicaTest extends DelayedClusterFixture {
@@ -98,9 +97,8 @@ class DelayedReplicaTest extends DelayedClusterFixture {
     assertThat(replyMillis).isBetween(awaitResult(write) - 5, 700L);
   }
 
-  /** The client takes voters that withhold all of its replies for silent, and queues its reads. */
+  /** The client must not take voters that withhold all of its replies for silent. */
   @Test
-  @ExpectedToFail(value = "withheld-reads-delay-others", withExceptions = AssertionError.class)
   void withheldRepliesDelayNoReadOfAnotherRow() {
     crashAllReplicas();
     offerLoad(400, 0);

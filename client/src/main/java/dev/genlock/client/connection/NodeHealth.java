@@ -12,6 +12,7 @@ public final class NodeHealth {
   private static final long MIN_BACKOFF_NANOS = 5_000_000L;
   private static final long MAX_BACKOFF_NANOS = 2_000_000_000L;
   private static final long BACKOFF_RESET_NANOS = 100_000_000L;
+  private static final long MAX_SILENCE_NANOS = 50_000_000L;
 
   private enum State {
     SERVING,
@@ -22,6 +23,7 @@ public final class NodeHealth {
   private State state = State.SERVING;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long backoffEndNanos;
+  private long suspectedNanos;
 
   NodeHealth(long nowNanos) {
     backoffEndNanos = nowNanos - BACKOFF_RESET_NANOS;
@@ -36,6 +38,11 @@ public final class NodeHealth {
     return state == State.DOWN;
   }
 
+  /** Returns whether the node is down, or has answered nothing for long since a late read. */
+  public boolean isUnresponsive(long nowNanos) {
+    return isDown() || (isSuspect() && nowNanos - suspectedNanos >= MAX_SILENCE_NANOS);
+  }
+
   boolean isBackingOff(long nowNanos) {
     return nowNanos - backoffEndNanos < 0;
   }
@@ -44,6 +51,7 @@ public final class NodeHealth {
   public void markSuspect(long nowNanos) {
     if (state == State.SERVING) {
       state = State.SUSPECT;
+      suspectedNanos = nowNanos;
       boolean isRepeated = nowNanos - backoffEndNanos < BACKOFF_RESET_NANOS;
       backoffNanos = isRepeated ? Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos) : MIN_BACKOFF_NANOS;
     }

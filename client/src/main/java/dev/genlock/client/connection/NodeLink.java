@@ -161,13 +161,20 @@ public final class NodeLink {
     if (!health.isSuspect() || probing || nowNanos - probedAtNanos < probeIntervalNanos) {
       return false;
     }
-    probing = true;
     probeIntervalNanos =
         Math.min(
             MAX_PROBE_INTERVAL_NANOS, Math.max(MIN_PROBE_INTERVAL_NANOS, 3 * probeIntervalNanos));
-    probedAtNanos = nowNanos;
-    sendDirectRequest(new ClientRequest.Ping(), PING_TIMEOUT_NANOS, this::handleProbeReply);
+    sendPing(nowNanos);
     return true;
+  }
+
+  /** Sends a ping, unless an earlier one is unanswered. */
+  public void sendPing(long nowNanos) {
+    if (!probing) {
+      probing = true;
+      probedAtNanos = nowNanos;
+      sendDirectRequest(new ClientRequest.Ping(), PING_TIMEOUT_NANOS, this::handleProbeReply);
+    }
   }
 
   /** The connection has already counted a Pong as a sign of health. */

@@ -1,7 +1,6 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.NodeLink;
-import dev.genlock.client.topology.Topology;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,11 +35,10 @@ public final class PendingKeyRouter {
    * usable reader stays with the attempt's node.
    */
   Map<NodeLink, List<KeyLookup>> assignPendingKeys(ReadAttempt attempt) {
-    Topology.ShardMap[] shardMaps = attempt.call.getPlan().shardMaps;
     Map<NodeLink, List<KeyLookup>> lookupsByLink = new LinkedHashMap<>();
     for (KeyLookup lookup : ReadCall.findMissing(attempt.lookups, attempt)) {
       credits -= CREDITS_PER_PENDING_KEY;
-      NodeLink primary = shardMaps[lookup.groupIndex].getShard(lookup.hash).findPrimaryReader();
+      NodeLink primary = attempt.call.getPlan().getShard(lookup).findPrimaryReader();
       NodeLink link = primary != null && !primary.health.isSuspect() ? primary : attempt.link;
       lookupsByLink.computeIfAbsent(link, unused -> new ArrayList<>()).add(lookup);
     }

@@ -27,6 +27,9 @@ final class ReadAttempt {
   /** When the dispatcher next considers hedging or expiring the attempt. */
   long checkAtNanos;
 
+  /** When a voter that may be withholding the reply was last pinged, or null. */
+  @Nullable Long pingedNanos;
+
   ReadAttempt(
       ReadCall call, NodeLink link, KeyLookup[] lookups, boolean skipsPending, long sentNanos) {
     this.call = call;
@@ -36,6 +39,16 @@ final class ReadAttempt {
     this.skipsPending = skipsPending;
     this.sentNanos = sentNanos;
     writtenNanos = sentNanos;
+  }
+
+  /** Returns whether the node was asked as the voter of a delayed shard. */
+  boolean isAtFallbackReader() {
+    for (KeyLookup lookup : lookups) {
+      if (call.getPlan().getShard(lookup).isFallbackReader(link)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns false once the call has finished or started again. */

@@ -9,6 +9,7 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.serving.ReadFrames;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -127,6 +128,9 @@ public abstract class ReadCall implements ReadTiming {
   int overdueHedgeCount;
   @Nullable String lastFailure;
   @Nullable List<NodeLink> triedLinks;
+
+  /** The nodes that have answered that they cannot read a key of this round. */
+  private @Nullable BitSet refusingLinkIndexes;
 
   // The state of ReadTiming.
   private @Nullable ReadAttempt firstAttempt;
@@ -303,6 +307,7 @@ public abstract class ReadCall implements ReadTiming {
     if (round > 0) {
       replyBytes = 0;
       triedLinks = null;
+      refusingLinkIndexes = null;
       for (KeyLookup lookup : lookups) {
         lookup.reply = null;
         lookup.attempt = null;
@@ -367,6 +372,17 @@ public abstract class ReadCall implements ReadTiming {
 
   boolean hasTried(NodeLink link) {
     return triedLinks != null && triedLinks.contains(link);
+  }
+
+  boolean wasRefusedBy(NodeLink link) {
+    return refusingLinkIndexes != null && refusingLinkIndexes.get(link.index);
+  }
+
+  void markRefusedBy(NodeLink link) {
+    if (refusingLinkIndexes == null) {
+      refusingLinkIndexes = new BitSet();
+    }
+    refusingLinkIndexes.set(link.index);
   }
 
   void markTried(NodeLink link) {

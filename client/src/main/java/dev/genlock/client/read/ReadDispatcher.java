@@ -393,14 +393,19 @@ public final class ReadDispatcher implements WaitingReads.Listener {
       }
       case LEASE_EXPIRED, NOT_READER -> {
         link.markRefusing(link.getLastReceivedNanos());
+        call.markRefusedBy(link);
         retry(attempt, reason);
       }
       case OVERLOADED -> {
         link.cost.recordOverload();
         long nowNanos = loop.getNanoTime();
-        // If two readers are saturated, the others probably are too.
-        if (call.triedLinks == null
+        if (attempt.isAtFallbackReader()) {
+          // Shedding would also fail the reads that delayed replicas can answer.
+          selector.voterBackoff.recordOverload(attempt.sentNanos, nowNanos);
+          retry(attempt, reason);
+        } else if (call.triedLinks == null
             && overload.tryAcquireRetry(RetryReason.OVERLOADED_NODE, link, nowNanos)) {
+          // If two readers are saturated, the others probably are too, so there is one retry.
           retry(attempt, reason);
         } else {
           overload.recordRefusal(nowNanos);
@@ -409,6 +414,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
       }
       default -> {
         if (code.isRetryable()) {
+          call.markRefusedBy(link);
           retry(attempt, reason);
         } else {
           completer.fail(call, new GenlockException(code, link.describeFailure(text)));

@@ -137,7 +137,7 @@ final class ReadHedger {
     if (missing.length == 0) {
       return false;
     }
-    if (link.getLastReceivedNanos() - attempt.sentNanos <= 0) {
+    if (checkSilence(attempt, nowNanos)) {
       link.health.markSuspect(nowNanos);
     }
     // In an overload every node is late.
@@ -168,5 +168,23 @@ final class ReadHedger {
     }
     call.overdueHedgeCount = Math.min(Integer.SIZE, call.overdueHedgeCount + (isOverdue ? 1 : 0));
     return true;
+  }
+
+  /**
+   * Returns whether the node of a late attempt has sent nothing since. The voter of a delayed shard
+   * withholds a new row until it is visible, so it is pinged, and that reply must be overdue.
+   */
+  private static boolean checkSilence(ReadAttempt attempt, long nowNanos) {
+    long receivedNanos = attempt.link.getLastReceivedNanos();
+    if (!attempt.isAtFallbackReader()) {
+      return receivedNanos - attempt.sentNanos <= 0;
+    }
+    Long pingedNanos = attempt.pingedNanos;
+    if (pingedNanos != null && receivedNanos - pingedNanos <= 0) {
+      return nowNanos - pingedNanos >= MIN_OVERDUE_NANOS;
+    }
+    attempt.pingedNanos = nowNanos;
+    attempt.link.sendPing(nowNanos);
+    return false;
   }
 }

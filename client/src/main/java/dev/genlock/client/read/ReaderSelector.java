@@ -23,6 +23,8 @@ final class ReaderSelector {
     void send(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos);
   }
 
+  final VoterBackoff voterBackoff = new VoterBackoff();
+
   private final Sink sink;
   private final ReaderBalancer balancer;
   private double meanInFlightCount;
@@ -56,7 +58,7 @@ final class ReaderSelector {
     KeyLookup[] remaining = new KeyLookup[lookups.length];
     int remainingCount = 0;
     for (KeyLookup lookup : lookups) {
-      lookup.readers = selectReaderSet(call, lookup.readers, nowNanos);
+      lookup.readers = selectReaderSet(call, lookup, nowNanos);
       lookup.candidates = selectHealthiest(call, lookup.readers, worstHealth, nowNanos);
       if (lookup.candidates.length > 0) {
         remaining[remainingCount++] = lookup;
@@ -88,7 +90,7 @@ final class ReaderSelector {
   boolean canAssignAnyKey(
       ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
     for (KeyLookup lookup : lookups) {
-      ReaderSet readers = selectReaderSet(call, call.getPlan().getReaderSet(lookup), nowNanos);
+      ReaderSet readers = selectReaderSet(call, lookup, nowNanos);
       if (selectHealthiest(call, readers, worstHealth, nowNanos).length > 0) {
         return true;
       }
@@ -132,17 +134,38 @@ final class ReaderSelector {
   }
 
   /**
-   * Returns the fallback of {@code readers} if those are all tried or suspect, and it is better.
+   * Returns the key's cells, the reserve or the voters of a delayed shard. A late or overloaded
+   * replica is no reason for the voters, whose overload would make every replica refuse reads.
    */
-  private ReaderSet selectReaderSet(ReadCall call, ReaderSet readers, long nowNanos) {
-    if (readers.fallback == null) {
-      return readers;
-    }
+  private ReaderSet selectReaderSet(ReadCall call, KeyLookup lookup, long nowNanos) {
+    ReaderSet first = call.getPlan().getReaderSet(lookup);
+    ReaderSet replicas =
+        first.fallback == null ? first : selectBetter(call, first, first.fallback, nowNanos);
+    ReaderSet voters = call.getPlan().getShard(lookup).voters;
+    return voters == null || mayAnswer(call, first, nowNanos) || voterBackoff.isPaused(nowNanos)
+        ? replicas
+        : selectBetter(call, replicas, voters, nowNanos);
+  }
+
+  /** Returns {@code fallback} if all {@code readers} are tried or suspect, and it is better. */
+  private ReaderSet selectBetter(
+      ReadCall call, ReaderSet readers, ReaderSet fallback, long nowNanos) {
     LinkHealth health = findBestHealth(call, readers, nowNanos);
     return !health.isBetterThan(LinkHealth.TRIED)
-            && findBestHealth(call, readers.fallback, nowNanos).isBetterThan(health)
-        ? readers.fallback
+            && findBestHealth(call, fallback, nowNanos).isBetterThan(health)
+        ? fallback
         : readers;
+  }
+
+  /** Returns whether the subset of {@code readers} or of their fallback may yet answer the call. */
+  private boolean mayAnswer(ReadCall call, ReaderSet readers, long nowNanos) {
+    for (int i = 0, end = readers.findSubsetEnd(subsetSize); i < end; i++) {
+      if (!readers.links[i].health.isUnresponsive(nowNanos)
+          && !call.wasRefusedBy(readers.links[i])) {
+        return true;
+      }
+    }
+    return readers.fallback != null && mayAnswer(call, readers.fallback, nowNanos);
   }
 
   private LinkHealth findBestHealth(ReadCall call, ReaderSet readers, long nowNanos) {

@@ -56,6 +56,10 @@ public final class RoutePlan {
   }
 
   /** Loop only. */
+  Topology.Shard getShard(KeyLookup lookup) {
+    return shardMaps[lookup.groupIndex].getShard(lookup.hash);
+  }
+
   ReaderSet getReaderSet(KeyLookup lookup) {
     return readers.getReaderSet(shardMaps[lookup.groupIndex], lookup.hash);
   }

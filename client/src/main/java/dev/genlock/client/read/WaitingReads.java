@@ -184,7 +184,7 @@ final class WaitingReads {
   /** Releases the calls that {@code link} can answer and has not failed. */
   void handleRecovery(NodeLink link) {
     for (Topology.Shard shard : List.copyOf(backlogs.keySet())) {
-      if (shard.getReaderSet().contains(link)) {
+      if (shard.getReaderSet().contains(link) || shard.isFallbackReader(link)) {
         releaseCalls(shard, call -> !call.hasTried(link));
       }
     }

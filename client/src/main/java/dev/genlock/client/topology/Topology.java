@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class Topology {
     public NodeLink[] readers = NO_LINKS;
     public @Nullable NodeInfo primary;
 
+    /** The voters of a delayed shard, or null. */
+    public @Nullable ReaderSet voters;
+
     private NodeLink[] sortedReaders = NO_LINKS;
     private ReaderSet readerSet = ReaderSet.EMPTY;
 
@@ -52,6 +56,11 @@ public final class Topology {
         readerSet = new ReaderSet(readers, null);
       }
       return readerSet;
+    }
+
+    /** Returns whether {@code link} is a voter, and this shard is delayed. */
+    public boolean isFallbackReader(NodeLink link) {
+      return voters != null && voters.contains(link);
     }
 
     /** Returns the read link to the primary, or null if the primary is not among the readers. */
@@ -301,15 +310,20 @@ public final class Topology {
   private void resolveShard(Shard shard) {
     version++;
     ShardLocation location = locations.get(shard.id);
-    List<NodeLink> readers = new ArrayList<>();
-    for (String nodeId : location == null ? List.<String>of() : location.readers()) {
-      NodeLink link = liveLinksByNodeId.get(nodeId);
-      if (link != null) {
-        readers.add(link);
-      }
-    }
-    shard.readers = cacheIndex.listReaders(shard.id, readers);
+    List<NodeLink> voters =
+        listLiveLinks(location == null ? List.of() : location.fallbackReaders());
+    NodeLink[] readers =
+        cacheIndex.listReaders(
+            shard.id, listLiveLinks(location == null ? List.of() : location.readers()));
+    // Without delayed replicas, the voters are also listed as readers, for earlier clients.
+    shard.readers =
+        voters.isEmpty() || location == null || location.readers().isEmpty() ? readers : NO_LINKS;
+    shard.voters = voters.isEmpty() ? null : new ReaderSet(voters.toArray(NO_LINKS), null);
     shard.primary = location == null ? null : nodes.get(location.primary());
+  }
+
+  private List<NodeLink> listLiveLinks(List<String> nodeIds) {
+    return nodeIds.stream().map(liveLinksByNodeId::get).filter(Objects::nonNull).toList();
   }
 
   /**

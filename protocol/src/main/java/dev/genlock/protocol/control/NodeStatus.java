@@ -91,7 +91,8 @@ public record NodeStatus(
    * @param byteCount the length of their keys and values
    * @param erasedEpoch the newest erasure that the replica has applied and that is visible, or 0
    * @param servingDelayed true for a delayed replica that has finished its snapshot
-   * @param lacksSources true for one that answers reads, but not yet for all sources of its cell
+   * @param lacksSources true for one that does not hold all sources of its cell yet
+   * @param lagging true for one that has refused reads for seconds, because its voters are late
    * @param latestRowMicros no stored row is dated after this time
    * @param report null unless the request names the shard as {@code recoveredShardId}
    */
@@ -107,7 +108,8 @@ public record NodeStatus(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReplicaReport report,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latestRowMicros,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean servingDelayed,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksSources) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksSources,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lagging) {
     public Shard(
         int shardId,
         long term,
@@ -128,6 +130,7 @@ public record NodeStatus(
           erasedEpoch,
           null,
           null,
+          false,
           false,
           false);
     }

@@ -11,12 +11,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Divides the delayed replicas into cells with members in different zones. A reserve stays outside
- * them, for reads without a deployment and for those whose cells are down.
+ * them, for reads without a deployment and for those whose cells are down. It spans the zones
+ * first, so with zones of unequal size it is a cell that lies in one zone.
  */
 final class CellMembership {
   private static final int MAX_CELL_SIZE = 3;
@@ -39,12 +41,14 @@ final class CellMembership {
             .filter(
                 node -> rosters.stream().allMatch(roster -> roster.target().hasCache(node.id())))
             .collect(Collectors.toSet());
+    long minZoneCount = Math.min(countZones(reserve), Math.min(reserveSize, 2));
     for (Cell cell : image.cells().values()) {
       List<NodeInfo> members =
           spareNodes.stream().filter(node -> cell.nodeIds().contains(node.id())).toList();
       Set<NodeInfo> remaining = Sets.difference(reserve, Set.copyOf(members)).immutableCopy();
       if (!members.isEmpty()
           && remaining.size() >= reserveSize
+          && countZones(remaining) >= minZoneCount
           && remaining.stream().anyMatch(NodeInfo::live)) {
         reserve = remaining;
         spareNodes.removeAll(members);
@@ -58,41 +62,47 @@ final class CellMembership {
         node ->
             rosters.isEmpty()
                 || !rosters.stream().allMatch(roster -> roster.hasDelayedReader(node.id())));
+    List<String> reservedIds = new ArrayList<>();
+    while (reservedIds.size() < reserveSize && !spareNodes.isEmpty()) {
+      addMember(reservedIds, spareNodes, image);
+    }
     for (CellDraft cell : cells) {
-      while (cell.nodeIds.size() < cellSize && spareNodes.size() > reserveSize) {
-        addMember(cell, spareNodes, image);
+      while (cell.nodeIds.size() < cellSize && !spareNodes.isEmpty()) {
+        addMember(cell.nodeIds, spareNodes, image);
       }
     }
     int nextId = image.cells().isEmpty() ? 1 : image.cells().lastKey() + 1;
-    while (spareNodes.size() >= reserveSize + cellSize) {
+    while (spareNodes.size() >= cellSize) {
       CellDraft cell = new CellDraft(nextId++, List.of(), List.of());
       while (cell.nodeIds.size() < cellSize) {
-        addMember(cell, spareNodes, image);
+        addMember(cell.nodeIds, spareNodes, image);
       }
       cells.add(cell);
     }
     return cells;
   }
 
+  private static long countZones(Set<NodeInfo> nodes) {
+    return nodes.stream().map(NodeInfo::zone).distinct().count();
+  }
+
   /**
-   * Adds one of {@code spareNodes} to {@code cell}. It prefers a zone in which {@code cell} has no
-   * member, and then the zone with the most spare nodes.
+   * Moves one of {@code spareNodes} to {@code memberIds}. It prefers the zone with the fewest
+   * members, and then the zone with the most spare nodes.
    */
-  private static void addMember(CellDraft cell, List<NodeInfo> spareNodes, ClusterImage image) {
+  private static void addMember(
+      List<String> memberIds, List<NodeInfo> spareNodes, ClusterImage image) {
     List<String> zones =
-        image.nodes().values().stream()
-            .filter(node -> cell.nodeIds.contains(node.id()))
-            .map(NodeInfo::zone)
-            .toList();
+        memberIds.stream().map(id -> Objects.requireNonNull(image.nodes().get(id)).zone()).toList();
     Map<String, Integer> spareCountsByZone = new HashMap<>();
     spareNodes.forEach(node -> spareCountsByZone.merge(node.zone(), 1, Integer::sum));
     NodeInfo chosen =
         Collections.min(
             spareNodes,
-            Comparator.comparing((NodeInfo node) -> zones.contains(node.zone()))
+            Comparator.comparingInt((NodeInfo node) -> Collections.frequency(zones, node.zone()))
                 .thenComparingInt(node -> -spareCountsByZone.getOrDefault(node.zone(), 0)));
     spareNodes.remove(chosen);
-    cell.nodeIds.add(chosen.id());
-    Collections.sort(cell.nodeIds);
+    memberIds.add(chosen.id());
+    Collections.sort(memberIds);
   }
 }

@@ -100,16 +100,28 @@ final class ClusterLoad {
   }
 
   /**
-   * Returns what the node's current process has reported of its delayed replica, or else what the
-   * roster says.
+   * Returns whether the node's current process has reported that its delayed replica is complete,
+   * or else what the roster says. A listed replica stays listed while it adds a source.
    */
   boolean isServingDelayed(NodeInfo node, Roster roster) {
+    NodeStatus.Shard counters = findCounters(node, roster);
+    boolean isListed = roster.hasDelayedReader(node.id());
+    return counters == null
+        ? isListed
+        : counters.servingDelayed() && (isListed || !counters.lacksSources());
+  }
+
+  /** Returns whether the node has reported that its delayed replica refuses reads. */
+  boolean isLagging(NodeInfo node, Roster roster) {
+    NodeStatus.Shard counters = findCounters(node, roster);
+    return counters != null && counters.lagging();
+  }
+
+  private NodeStatus.@Nullable Shard findCounters(NodeInfo node, Roster roster) {
     Sample sample = samples.get(node.id());
-    NodeStatus.Shard counters =
-        sample == null || sample.epoch < node.incarnation()
-            ? null
-            : sample.counters.get(roster.shardId());
-    return counters == null ? roster.hasDelayedReader(node.id()) : counters.servingDelayed();
+    return sample == null || sample.epoch < node.incarnation()
+        ? null
+        : sample.counters.get(roster.shardId());
   }
 
   /** Returns whether each member of {@code cell} that clients read holds its target sources. */

@@ -180,15 +180,25 @@ final class PlacementDraft {
     return result;
   }
 
-  /** Returns the delayed replicas that clients should read. */
+  /**
+   * Returns the delayed replicas that clients should read. Lagging ones stay if they outnumber both
+   * the others and the voters: the voters are then the likely cause, and could not take their load.
+   */
   private List<Roster.Reader> listReadyReplicas(Roster roster) {
-    return !roster.isDelayed()
-        ? List.of()
-        : roster.target().caches().stream()
+    if (!roster.isDelayed()) {
+      return List.of();
+    }
+    List<NodeInfo> complete =
+        roster.target().caches().stream()
             .map(image.nodes()::get)
             .filter(node -> node != null && node.live() && load.isServingDelayed(node, roster))
-            .map(node -> new Roster.Reader(node.id(), node.incarnation()))
             .toList();
+    List<NodeInfo> current =
+        complete.stream().filter(node -> !load.isLagging(node, roster)).toList();
+    boolean doMostLag =
+        complete.size() - current.size() > Math.max(current.size(), roster.voters().size());
+    return (doMostLag ? complete : current)
+        .stream().map(node -> new Roster.Reader(node.id(), node.incarnation())).toList();
   }
 
   /** Returns the live voters of {@code target} that still need a copy of the shard. */

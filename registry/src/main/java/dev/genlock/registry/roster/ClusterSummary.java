@@ -58,7 +58,10 @@ public final class ClusterSummary {
           roster.primary().equals(target.primary())
               && roster.voters().stream().map(Roster.Voter::nodeId).toList().equals(target.voters())
               && findCaches(roster).equals(target.caches());
-      underReplicatedCount += complete.size() < target.voters().size() ? 1 : 0;
+      boolean lacksDelayedReplica =
+          roster.isDelayed() && !target.caches().stream().allMatch(roster::hasDelayedReader);
+      underReplicatedCount +=
+          complete.size() < target.voters().size() || lacksDelayedReplica ? 1 : 0;
       boolean writable = complete.contains(roster.primary()) && health.hasDurableMajority(roster);
       unavailableCount += writable ? 0 : 1;
       Keyspace keyspace = image.keyspaces().get(roster.keyspaceId());

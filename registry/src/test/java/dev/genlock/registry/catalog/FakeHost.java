@@ -366,6 +366,7 @@ final class FakeHost implements CatalogHost, CommandHost {
               null,
               latestRowMicros,
               false,
+              false,
               false));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();

@@ -149,6 +149,24 @@ class CachePlacementTest {
   }
 
   @Test
+  void laggingReplicasAreUnlistedUnlessMostLag() {
+    startCluster(12);
+    registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.DELAYED));
+    registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(6)));
+    registry.loop.runForMillis(20_000);
+
+    registry.stores.values().forEach(store -> store.isLagging = true);
+    registry.loop.runForMillis(5000);
+    assertThat(getReaderCounts(ZONES)).containsOnly(6);
+
+    registry.stores.values().forEach(store -> store.isLagging = false);
+    Roster roster = registry.getRosters().stream().filter(Roster::isDelayed).findFirst().get();
+    registry.stores.get(roster.listDelayedReaders().getFirst().nodeId()).isLagging = true;
+    registry.loop.runForMillis(5000);
+    assertThat(getReaderCounts(ZONES)).containsOnly(5);
+  }
+
+  @Test
   void doesNotCacheWhatIsUnreadOrMostlyWritten() {
     loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 1_000, 400_000));
     loads.put(RESTAURANTS, new FakeStoreNode.ShardLoad(200 * MIB, 0, 0));

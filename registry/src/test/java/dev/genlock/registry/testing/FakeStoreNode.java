@@ -48,6 +48,7 @@ public final class FakeStoreNode implements Connection {
 
   public List<Roster.Reader> grantees = List.of();
   public long wallErrorMicros;
+  public boolean isLagging;
 
   /** The lead of this node's monotonic clock; 0 puts the node on the registry's machine. */
   public long monotonicOffsetNanos;
@@ -268,7 +269,8 @@ public final class FakeStoreNode implements Connection {
                 null,
                 null,
                 isDelayedReplica,
-                false));
+                false,
+                isDelayedReplica && isLagging));
       }
     }
     reportedNanos = nowNanos;

@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final Set<Address> blockedAddresses = new HashSet<>();
   private final List<Slowdown> slowdowns = new ArrayList<>();
   private final Map<SimulatedHost, CappedLink> cappedLinks = new HashMap<>();
+  private final Map<Address, CappedLink> cappedIncomingLinks = new HashMap<>();
   private final Map<SimulatedHost, Double> retransmissionRates = new HashMap<>();
   private Conditions conditions = Conditions.HEALTHY;
   private Function<byte[], String> describeFrame = frame -> frame.length + " bytes";
@@ -150,6 +151,11 @@ public final class SimulatedNetwork {
     cappedLinks.put(host, new CappedLink(bytesPerSecond, scheduler.getNowNanos()));
   }
 
+  /** Like {@link #capLink}, for the frames that the listener at {@code address} receives. */
+  public void capIncomingLink(Address address, long bytesPerSecond) {
+    cappedIncomingLinks.put(address, new CappedLink(bytesPerSecond, scheduler.getNowNanos()));
+  }
+
   /** Returns whether frames from {@code from} reach {@code to} now. */
   public boolean isReachable(SimulatedHost from, SimulatedHost to) {
     return findCut(from, to) == null;
@@ -218,7 +224,12 @@ public final class SimulatedNetwork {
       return;
     }
     long latencyNanos =
-        getBlockedNanos(cut) + reserveLinkNanos(from.getHost(), frame.length) + drawLatencyNanos();
+        getBlockedNanos(cut)
+            + reserveLinkNanos(cappedLinks, from.getHost(), frame.length)
+            + drawLatencyNanos();
+    if (to.getHost().getName().equals(from.address.host())) {
+      latencyNanos += reserveLinkNanos(cappedIncomingLinks, from.address, frame.length);
+    }
     for (Slowdown slowdown : slowdowns) {
       if (slowdown.from == from.getHost() && slowdown.to == to.getHost()) {
         latencyNanos += slowdown.latencyNanos;
@@ -238,15 +249,15 @@ public final class SimulatedNetwork {
     deliverFrame(from, to, frame, delayNanos);
   }
 
-  private long reserveLinkNanos(SimulatedHost host, int byteCount) {
-    CappedLink link = cappedLinks.get(host);
+  private <K> long reserveLinkNanos(Map<K, CappedLink> links, K key, int byteCount) {
+    CappedLink link = links.get(key);
     if (link == null) {
       return 0;
     }
     long endNanos =
         Math.max(link.busyUntilNanos, scheduler.getNowNanos())
             + byteCount * 1_000_000_000L / link.bytesPerSecond;
-    cappedLinks.put(host, new CappedLink(link.bytesPerSecond, endNanos));
+    links.put(key, new CappedLink(link.bytesPerSecond, endNanos));
     return endNanos - scheduler.getNowNanos();
   }
 

@@ -121,7 +121,9 @@ final class ShardWriter implements Primary.Listener {
 
   /** Appends at most one entry, and returns the bytes of source rows that it processed. */
   int appendEntry(BatchLimits limits, long clusterTimeMicros) {
-    int inputBytes = producer.produceEntry(limits, materializer.getRole(this), clusterTimeMicros);
+    int inputBytes =
+        producer.produceEntry(
+            primary.limitEntries(limits), materializer.getRole(this), clusterTimeMicros);
     LogEntry.Content content = entry.finish(clusterTimeMicros);
     hasDeferredWrites = producer.waiting.isReady();
     if (!producer.needsCommit(content)) {

@@ -60,7 +60,8 @@ final class StatusCollector {
                   : null,
               state.getLatestRowMicros(),
               replica.isServingDelayed(),
-              replica.lacksSources()));
+              replica.lacksSources(),
+              replica.isServingDelayed() && replica.isLagging()));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());

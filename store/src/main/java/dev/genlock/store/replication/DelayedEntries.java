@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DelayedEntries {
   private static final long READ_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long MAX_EXPIRY_NANOS = 2_000_000_000L;
   private static final long NOT_READY = Long.MAX_VALUE;
 
   private final ShardState state;
@@ -90,6 +91,11 @@ final class DelayedEntries {
 
   boolean isExpired() {
     return loop.getLeaseNanoTime() - deadlineNanos >= 0;
+  }
+
+  /** Returns whether reads have been refused for so long that clients should stop trying. */
+  boolean isLagging() {
+    return loop.getLeaseNanoTime() - deadlineNanos >= MAX_EXPIRY_NANOS;
   }
 
   /** Lets reads begin once the present log is applied, unless they have begun. */

@@ -132,13 +132,13 @@ final class DelayedFollower implements ReplicaRole {
   @Override
   public void close() {
     isClosed = true;
+    copier.close();
     stopSnapshot();
     entries.reset();
   }
 
-  /** A replica that refuses every read must not hold up a promotion. */
   boolean lacksSources() {
-    return !entries.isExpired() && !replica.getState().getHeldSources().containsAll(targetSources);
+    return !replica.getState().getHeldSources().containsAll(targetSources);
   }
 
   private void followImage() {

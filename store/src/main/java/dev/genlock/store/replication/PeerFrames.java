@@ -162,6 +162,7 @@ public final class PeerFrames {
         putBytes(request.sources().encode());
         putBytes(request.heldSources().encode());
         putCursor(request.cursor());
+        output.putInt(request.maxBytes());
       }
       case PeerMessage.SourcePage page -> {
         putHeader(SOURCE_PAGE, message).putLong(page.requestId()).putLong(page.index());
@@ -417,7 +418,8 @@ public final class PeerFrames {
               input.getLong(),
               getSources(input),
               getSources(input),
-              getCursor(input));
+              getCursor(input),
+              input.getInt());
       case SOURCE_PAGE ->
           new PeerMessage.SourcePage(
               shardId, input.getLong(), input.getLong(), getCursor(input), getBytes(input));

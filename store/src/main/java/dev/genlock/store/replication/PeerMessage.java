@@ -313,7 +313,8 @@ public sealed interface PeerMessage {
       long requestId,
       SourceSet sources,
       SourceSet heldSources,
-      SourceCursor cursor)
+      SourceCursor cursor,
+      int maxBytes)
       implements PeerMessage {}
 
   /** Rows as they are after the entry at {@code index}. A refusal returns to the start. */

@@ -7,6 +7,7 @@ import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
+import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,12 @@ public final class Primary implements ReplicaRole {
   public boolean mayAppend() {
     Publisher publisher = replica.getPublisher();
     return isIdle() && (publisher == null || publisher.pacer.allowsEntry());
+  }
+
+  /** Returns {@code limits}, or smaller ones while the delayed replicas cannot follow. */
+  public BatchLimits limitEntries(BatchLimits limits) {
+    Publisher publisher = replica.getPublisher();
+    return publisher == null ? limits : publisher.pacer.limitEntries(limits);
   }
 
   /** Returns whether an entry of this term, and with it every earlier entry, has committed. */

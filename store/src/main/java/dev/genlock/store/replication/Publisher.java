@@ -3,6 +3,8 @@ package dev.genlock.store.replication;
 import static dev.genlock.store.replication.DelayTimes.INTERVAL_NANOS;
 import static dev.genlock.store.replication.DelayTimes.MAX_DELAY_NANOS;
 
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.replication.PeerMessage.Poll;
@@ -75,7 +77,7 @@ final class Publisher {
     this.replica = replica;
     this.context = context;
     log = replica.getLog();
-    pacer = new PublicationPacer(context.loop);
+    pacer = new PublicationPacer(context.loop, describeShard());
   }
 
   /** This primary has decided its last entry, and has sent the decision to nobody yet. */
@@ -155,7 +157,7 @@ final class Publisher {
   void tick() {
     bypassCount = 0;
     removeOldEntries();
-    pacer.tick();
+    pacer.tick(describeShard());
   }
 
   void handlePoll(Roster.Reader sender, Poll poll) {
@@ -167,10 +169,24 @@ final class Publisher {
       return;
     }
     followLog();
-    if (roster.hasDelayedReader(sender.nodeId())) {
+    if (roster.hasDelayedReader(sender.nodeId()) || describeShard().isImporting()) {
       pacer.recordPoll(sender.nodeId(), isLagging(poll.heldIndex()));
     }
     new PollAnswer(sender.nodeId(), poll, lease).start();
+  }
+
+  /** Only the primary gets the polls of all replicas. */
+  private PublicationPacer.Shard describeShard() {
+    Roster roster = replica.getRoster();
+    int replicaCount = replica.getPrimary() == null ? 0 : roster.listDelayedReaders().size();
+    Keyspace keyspace = context.session.getImage().keyspaces().get(roster.keyspaceId());
+    if (keyspace == null) {
+      return new PublicationPacer.Shard(replicaCount, 1, false);
+    }
+    Reshard reshard = keyspace.reshard();
+    return reshard != null && reshard.idleShardIds().contains(roster.shardId())
+        ? new PublicationPacer.Shard(replicaCount, reshard.idleShardIds().size(), true)
+        : new PublicationPacer.Shard(replicaCount, keyspace.shardIds().size(), false);
   }
 
   /** Returns whether a replica with {@code heldIndex} has missed an entry for two intervals. */

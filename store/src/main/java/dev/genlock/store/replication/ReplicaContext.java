@@ -33,6 +33,7 @@ public final class ReplicaContext {
   final BatchLimits limits;
   final VisibilitySettings visibilitySettings;
   final ReplicationMetrics metrics;
+  final SourceCopyWindow sourceCopyWindow;
 
   /** The size of all entries that were appended to the disk. */
   long appendedBytes;
@@ -73,6 +74,7 @@ public final class ReplicaContext {
     this.visibilitySettings = visibilitySettings;
     this.metrics = metrics;
     purger = new Purger(loop, disk, archives);
+    sourceCopyWindow = new SourceCopyWindow(loop, limits.chunkBytes());
     firstId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     nextId = firstId;
   }

@@ -139,7 +139,12 @@ public final class ShardReplica {
     return role instanceof DelayedFollower follower && follower.entries.isReady();
   }
 
-  /** Returns whether this delayed replica answers reads, but not for all sources of its cell. */
+  /** Returns whether this delayed replica has had no valid closure for seconds. */
+  public boolean isLagging() {
+    return role instanceof DelayedFollower follower && follower.entries.isLagging();
+  }
+
+  /** Returns whether this delayed replica does not hold all sources of its cell. */
   public boolean lacksSources() {
     return role instanceof DelayedFollower follower && follower.lacksSources();
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It adds sources in three steps. It first requests their rows with all later entries. Once the
  * entries without them are applied, it loads those rows, and fetches the older ones from a voter.
  * Each page is exact at an index that this replica, being delayed, has yet to pass, and is loaded
- * exactly there. The sources are readable after the last page.
+ * exactly there. The sources are readable after the last page. The {@link SourceCopyWindow} decides
+ * when a page is requested, and its size.
  */
 final class SourceCopier {
   private static final int RETRY_TICKS = 20;
@@ -37,8 +38,12 @@ final class SourceCopier {
 
   private SourceCursor cursor = SourceCursor.START;
   private String donorId = "";
-  private @Nullable SourceRequest openRequest;
+  private @Nullable OpenRequest openRequest;
+  private boolean isQueued;
+  private boolean isClosed;
   private int silentTicks;
+
+  private record OpenRequest(long requestId, SourceCopyWindow.Reservation reservation) {}
 
   SourceCopier(ShardReplica replica, ReplicaContext context) {
     this.replica = replica;
@@ -85,7 +90,7 @@ final class SourceCopier {
       if (silentTicks >= SnapshotDonor.ABANDON_TICKS) {
         restartCopy();
       } else {
-        openRequest = null;
+        endRequest(0);
       }
     }
     requestPage();
@@ -95,7 +100,7 @@ final class SourceCopier {
     if (openRequest == null || openRequest.requestId() != page.requestId()) {
       return;
     }
-    openRequest = null;
+    endRequest(page.rows().length);
     if (page.nextCursor().equals(SourceCursor.START)) {
       restartCopy();
     } else if (page.index() >= log.getCommitIndex()) {
@@ -119,6 +124,11 @@ final class SourceCopier {
     }
   }
 
+  void close() {
+    isClosed = true;
+    endRequest(0);
+  }
+
   private boolean isCopying() {
     return !state.getHeldSources().equals(requestedSources);
   }
@@ -128,32 +138,57 @@ final class SourceCopier {
     pages.clear();
     cursor = SourceCursor.START;
     donorId = "";
-    openRequest = null;
+    endRequest(0);
     silentTicks = 0;
   }
 
+  private void endRequest(int receivedBytes) {
+    OpenRequest ended = openRequest;
+    if (ended != null) {
+      openRequest = null;
+      context.sourceCopyWindow.release(ended.reservation, receivedBytes);
+    }
+  }
+
+  private boolean needsPage() {
+    return !isClosed
+        && isCopying()
+        && log.getCommitIndex() >= filteredIndex
+        && openRequest == null
+        && !cursor.equals(SourceCursor.END)
+        && pages.size() < MAX_WAITING_PAGE_COUNT
+        && !replica.getRoster().readers().isEmpty();
+  }
+
   private void requestPage() {
-    List<Roster.Reader> voters = replica.getRoster().readers();
-    if (!isCopying()
-        || log.getCommitIndex() < filteredIndex
-        || openRequest != null
-        || cursor.equals(SourceCursor.END)
-        || pages.size() >= MAX_WAITING_PAGE_COUNT
-        || voters.isEmpty()) {
-      return;
+    if (!isQueued && needsPage()) {
+      isQueued = true;
+      context.sourceCopyWindow.submit(this::trySendRequest);
+    }
+  }
+
+  private boolean trySendRequest(SourceCopyWindow.Reservation reservation) {
+    isQueued = false;
+    if (!needsPage()) {
+      return false;
     }
     if (donorId.isEmpty()) {
+      List<Roster.Reader> voters = replica.getRoster().readers();
       donorId = voters.get(context.loop.getRandom().nextInt(voters.size())).nodeId();
       state.setSources(requestedSources, state.getHeldSources());
     }
-    openRequest =
+    long requestId = context.createId();
+    openRequest = new OpenRequest(requestId, reservation);
+    context.links.sendForRead(
+        donorId,
         new SourceRequest(
             state.getShardId(),
             replica.getRoster().forcedRecoveryEpoch(),
-            context.createId(),
+            requestId,
             requestedSources,
             state.getHeldSources(),
-            cursor);
-    context.links.send(donorId, openRequest);
+            cursor,
+            reservation.byteCount()));
+    return true;
   }
 }

@@ -51,7 +51,7 @@ final class SourceDonor {
                 || request.cursor().tablesId() == tablesId);
     RowBlockWriter rows = new RowBlockWriter();
     SourceCursor next = mayAnswer ? readPage(request, rows) : SourceCursor.START;
-    context.links.send(
+    context.links.sendForRead(
         nodeId,
         new SourcePage(
             request.shardId(),
@@ -63,7 +63,7 @@ final class SourceDonor {
   }
 
   private SourceCursor readPage(SourceRequest request, RowBlockWriter output) {
-    int maxBytes = context.links.getCopyBudget().limitMessageBytes(context.limits.chunkBytes());
+    int maxBytes = context.links.getCopyBudget().limitMessageBytes(request.maxBytes());
     SourceCursor start = request.cursor();
     for (ShardTable source : replica.getState().getSources()) {
       int sourceId = source.getId();

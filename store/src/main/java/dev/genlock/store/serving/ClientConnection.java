@@ -233,12 +233,10 @@ final class ClientConnection implements FrameHandler {
       reads.executor.sendError(view, requestId, plan.errorCode, directSink);
     } else if (service.deferredReads.tryReserve(length)) {
       byte[] request = Arrays.copyOfRange(frames, offset, offset + length);
-      int shardId =
-          plan == ReadPlanner.Plan.BLOCKED
-              ? reads.executor.planner.getBlockedShards().getFirst().getShardId()
-              : 0;
       service.deferredReads.submit(
-          shardId,
+          plan == ReadPlanner.Plan.BLOCKED
+              ? reads.executor.planner.getBlockedShards().getFirst()
+              : null,
           principal,
           request,
           (frame, start, frameLength) ->

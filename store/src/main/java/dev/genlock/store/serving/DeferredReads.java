@@ -1,11 +1,13 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.replication.DelayTimes;
+import dev.genlock.store.state.ReadSchedule;
 import dev.genlock.store.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers, on a shard loop, the reads that a read loop cannot answer at once: those of pending
@@ -34,6 +37,7 @@ final class DeferredReads {
   private final List<ShardService> services;
   private final Supplier<ServingView> currentView;
   private final Map<ShardService, ReadExecutor> executors = new HashMap<>();
+  private final Map<ShardService, VoterReadQueue> voterQueues = new HashMap<>();
   private final ServingMetrics metrics;
   private final AtomicLong waitingBytes = new AtomicLong();
 
@@ -49,6 +53,7 @@ final class DeferredReads {
     this.currentView = currentView;
     this.metrics = metrics;
     services.forEach(service -> executors.put(service, createExecutor.apply(service.getLoop())));
+    services.forEach(service -> voterQueues.put(service, new VoterReadQueue(service.getLoop())));
   }
 
   /** Reserves space for a request, which must then be passed to {@link #submit}. Thread-safe. */
@@ -61,10 +66,29 @@ final class DeferredReads {
     return true;
   }
 
-  /** Answers {@code request} on the loop of {@code shardId}. Thread-safe. */
-  void submit(int shardId, Principal principal, byte[] request, ReadExecutor.ReplySink sink) {
-    ShardService owner = ShardService.select(services, shardId);
-    owner.getLoop().execute(() -> new WaitingRead(owner, principal, request, sink).tryAnswer());
+  /** Answers {@code request} on the loop of {@code blockedShard}, if any. Thread-safe. */
+  void submit(
+      @Nullable ShardState blockedShard,
+      Principal principal,
+      byte[] request,
+      ReadExecutor.ReplySink sink) {
+    ShardService owner =
+        ShardService.select(services, blockedShard == null ? 0 : blockedShard.getShardId());
+    ReadSchedule schedule = blockedShard == null ? null : blockedShard.getReadSchedule();
+    if (schedule == null || !schedule.isVoter()) {
+      owner.getLoop().execute(() -> new WaitingRead(owner, principal, request, sink).tryAnswer());
+      return;
+    }
+    Objects.requireNonNull(voterQueues.get(owner))
+        .submit(
+            isAdmitted -> {
+              WaitingRead read = new WaitingRead(owner, principal, request, sink);
+              if (isAdmitted) {
+                read.tryAnswer();
+              } else {
+                read.refuseAsOverloaded();
+              }
+            });
   }
 
   static boolean needsNewerImage(
@@ -105,6 +129,11 @@ final class DeferredReads {
       this.destination = destination;
       receivedNanos = owner.getLoop().getNanoTime();
       executor = Objects.requireNonNull(executors.get(owner));
+    }
+
+    void refuseAsOverloaded() {
+      executor.sendError(
+          view, ReadExecutor.getRequestId(request, 0), ErrorCode.OVERLOADED, this::sendReply);
     }
 
     void tryAnswer() {
