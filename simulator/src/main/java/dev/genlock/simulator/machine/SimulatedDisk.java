@@ -1,9 +1,11 @@
 package dev.genlock.simulator.machine;
 
+import dev.genlock.store.disk.DiskSpace;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.file.RowFileIo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ import org.pcollections.TreePMap;
  */
 public final class SimulatedDisk {
   private static final long CHECKPOINT_SYNC_BYTES = 1 << 20;
+  private static final DiskSpace UNLIMITED_SPACE = new DiskSpace(1L << 50, 0, 0, 64 << 20);
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -45,6 +48,9 @@ public final class SimulatedDisk {
   private long extraSyncNanos;
   private boolean syncsEachChunk = true;
   private @Nullable WriteFault writeFault;
+  private @Nullable Capacity capacity;
+
+  private record Capacity(long byteCount, long segmentBytes, Runnable onFull) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Checkpoint(long index, byte[] header, List<byte[]> chunks) {}
@@ -125,6 +131,52 @@ public final class SimulatedDisk {
     return openRowFiles.getLast();
   }
 
+  /**
+   * Limits the disk's contents to {@code byteCount} bytes. A write beyond that is torn.
+   *
+   * @param segmentBytes scales the node's reserves
+   * @param onFull must stop the process
+   */
+  public void setCapacity(long byteCount, long segmentBytes, Runnable onFull) {
+    capacity = new Capacity(byteCount, segmentBytes, onFull);
+  }
+
+  /** Returns the size of all contents, including the checkpoints in progress. */
+  public long measureUsedBytes() {
+    long byteCount = measureLogBytes() + measureCheckpointBytes();
+    for (long fileId : listRowFiles()) {
+      byteCount += sumLengths(Objects.requireNonNull(rowFiles.get(fileId)));
+    }
+    for (SimulatedRowFiles files : openRowFiles) {
+      byteCount += files.getTemporaryFiles().stream().mapToLong(SimulatedDisk::sumLengths).sum();
+    }
+    if (newestHandle != null) {
+      byteCount +=
+          newestHandle.writers.values().stream()
+              .mapToLong(writer -> sumLengths(writer.checkpoint.chunks))
+              .sum();
+    }
+    return byteCount;
+  }
+
+  private long measureLogBytes() {
+    return shards.values().stream().mapToLong(shard -> sumLengths(shard.entries.values())).sum();
+  }
+
+  private long measureCheckpointBytes() {
+    return shards.values().stream()
+        .mapToLong(shard -> shard.checkpoint == null ? 0 : sumLengths(shard.checkpoint.chunks))
+        .sum();
+  }
+
+  private static long sumLengths(Collection<? extends byte @Nullable []> arrays) {
+    long byteCount = 0;
+    for (byte[] bytes : arrays) {
+      byteCount += bytes == null ? 0 : bytes.length;
+    }
+    return byteCount;
+  }
+
   /** Delays every sync until {@code durationNanos} from now. */
   public void stall(long durationNanos) {
     stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationNanos);
@@ -177,6 +229,7 @@ public final class SimulatedDisk {
     private final Map<Integer, Writer> writers = new HashMap<>();
     private boolean failed;
     private boolean torn;
+    private long maxLogBytes = Long.MAX_VALUE;
 
     /** For each shard that a purge waits for, the last index that must leave its log. */
     private final Map<Integer, Long> purgeIndexes = new HashMap<>();
@@ -282,7 +335,7 @@ public final class SimulatedDisk {
       List<Integer> shardIds = new ArrayList<>();
       shards.forEach(
           (shardId, shard) -> {
-            if (shard.entries.size() > maxLogLength || purgeIndexes.containsKey(shardId)) {
+            if (isDue(shard, 1) || purgeIndexes.containsKey(shardId)) {
               shardIds.add(shardId);
             }
           });
@@ -292,9 +345,32 @@ public final class SimulatedDisk {
 
     @Override
     public List<Integer> listOverdueShards() {
-      return shards.keySet().stream()
-          .filter(shardId -> getShard(shardId).entries.size() > 2 * maxLogLength)
-          .toList();
+      return shards.keySet().stream().filter(shardId -> isDue(getShard(shardId), 2)).toList();
+    }
+
+    /**
+     * On a disk with a capacity, only the node's limit shortens the logs, as on a small real one.
+     */
+    private boolean isDue(ShardState shard, int lengthFactor) {
+      return capacity == null
+          ? shard.entries.size() > lengthFactor * maxLogLength
+          : !shard.entries.isEmpty() && measureLogBytes() > maxLogBytes;
+    }
+
+    @Override
+    public DiskSpace measureSpace() {
+      return capacity == null
+          ? UNLIMITED_SPACE
+          : new DiskSpace(
+              Math.max(0, capacity.byteCount - measureUsedBytes()),
+              measureLogBytes(),
+              measureCheckpointBytes(),
+              capacity.segmentBytes);
+    }
+
+    @Override
+    public void limitLog(long maxBytes) {
+      maxLogBytes = maxBytes;
     }
 
     /** Each simulated shard has a log of its own. */
@@ -360,7 +436,10 @@ public final class SimulatedDisk {
       if (!loop.process.isRunning()) {
         return false;
       }
-      WriteFault fault = writeFault;
+      WriteFault fault =
+          capacity != null && measureUsedBytes() > capacity.byteCount
+              ? new WriteFault(Set.of(kind), true, capacity.onFull)
+              : writeFault;
       if (fault != null && !failed && fault.kinds().contains(kind)) {
         writeFault = null;
         failed = true;

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveStore {
   private static final long STEP_NANOS = 2_000_000;
 
-  /** Each removal takes about 60 bytes of table memory until a rewrite, which this many start. */
+  /**
+   * Each removal takes about 60 bytes of table memory until a checkpoint, which this many hasten.
+   */
   static final int MAX_UNPURGED_REMOVAL_COUNT = 1 << 14;
 
   final RowFileSet files;
@@ -112,10 +114,9 @@ public final class ArchiveStore {
   void recordRemoval(RowArchive archive) {
     archivesWithRemovals.add(archive);
     if (++unpurgedRemovalCount >= MAX_UNPURGED_REMOVAL_COUNT) {
-      archivesToRewrite.addAll(archivesWithRemovals);
+      archivesWithRemovals.forEach(each -> each.urgentRemovalCount = each.getRemovalCount());
       archivesWithRemovals.clear();
       unpurgedRemovalCount = 0;
-      scheduleStep();
     }
   }
 

@@ -48,6 +48,9 @@ public final class RowArchive {
   long rewriteCount;
   long purgedRemovalCount;
 
+  /** The removals that should be purged soon. */
+  long urgentRemovalCount;
+
   /** The bytes of the rows that {@link #addRow} has added since repeated rows were last deleted. */
   long addedByteCount;
 
@@ -83,6 +86,14 @@ public final class RowArchive {
     }
   }
 
+  /**
+   * The beginning of a checkpoint.
+   *
+   * @param removalCount the earlier removals, which no replay repeats
+   * @param rewriteCount is reached once the repeated rows are deleted, or 0 if they are few
+   */
+  public record SavePoint(long archiveId, long removalCount, long rewriteCount) {}
+
   private static final Part TAIL_PART = new Part(null, GENERATION_PER_ROW, 0);
 
   private record AdoptedTable(SourceTable rows, int generation) {}
@@ -116,9 +127,6 @@ public final class RowArchive {
     tail.append(openGeneration(), row);
     addedByteCount += row.getKeyLength() + row.getRowLength();
     store.recordTailGrowth(this, previousSize, tail.size());
-    if (openFile != null && tail.size() == 0 && mayHaveManyRepeatedRows()) {
-      store.scheduleRewrite(this);
-    }
   }
 
   /**
@@ -212,18 +220,53 @@ public final class RowArchive {
     return byteCount;
   }
 
+  /** Returns the size of the archive in row blocks, once its adopted tables are in files. */
+  public long getEncodedByteCount() {
+    long byteCount = tail.size();
+    for (Part part : parts) {
+      byteCount += part.file == null ? 0 : part.file.getLength();
+    }
+    for (AdoptedTable table : adoptedTables) {
+      byteCount += table.rows.getEncodedByteCount();
+    }
+    return byteCount;
+  }
+
+  /** Returns what the next checkpoint would write for the archive. */
+  public long getUnsavedByteCount() {
+    return purgedRemovalCount < removalCount || mayHaveManyRepeatedRows()
+        ? getEncodedByteCount()
+        : tail.size();
+  }
+
+  /** Returns whether the removals of the loop take so much memory that a checkpoint is urgent. */
+  public boolean needsPurge() {
+    return purgedRemovalCount < urgentRemovalCount;
+  }
+
   /** Returns the number of all calls of {@link #removeRows}. */
   public long getRemovalCount() {
     return removalCount;
   }
 
+  /** Returns what a checkpoint that begins now must pass to {@link #trySave}. */
+  public SavePoint createSavePoint() {
+    return new SavePoint(id, removalCount, mayHaveManyRepeatedRows() ? rewriteCount + 1 : 0);
+  }
+
   /**
    * Returns complete files that hold the archive's rows, apart from those that it adds to {@code
-   * output}. They lack the rows of the first {@code minRemovalCount} removals. It returns null
-   * while a drain or a rewrite is needed for that, and the caller repeats the call later.
+   * output}. They lack the rows that were removed before {@code point}. It returns null while a
+   * drain or a rewrite is needed for that, and the caller repeats the call later.
+   *
+   * <p>No other call starts a rewrite, because the replaced files stay until the next checkpoint.
    */
-  public @Nullable List<RowFile> trySave(long minRemovalCount, int tableId, RowBlockWriter output) {
-    if (purgedRemovalCount < minRemovalCount) {
+  public @Nullable List<RowFile> trySave(
+      @Nullable SavePoint point, int tableId, RowBlockWriter output) {
+    if (point != null
+        && point.archiveId == id
+        && (purgedRemovalCount < point.removalCount
+            || (rewriteCount < point.rewriteCount && !isDamaged()))) {
       store.scheduleRewrite(this);
       return null;
     } else if (hasAdoptedRows()) {

@@ -65,6 +65,9 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   private long segmentPreambleWeight;
   private long nextCheckpointId;
 
+  /** See {@link #limitLog}. */
+  private long maxLogWeight = Long.MAX_VALUE;
+
   /** The position at which the newest purge began. */
   private long purgePosition;
 
@@ -278,8 +281,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   @Override
   public synchronized List<Integer> listShardsToCheckpoint() {
-    long duePosition =
-        Math.max(purgePosition, index.findLimitPosition(index.getWeightLimit(minLogWeight)));
+    long duePosition = Math.max(purgePosition, index.findLimitPosition(getDueWeight()));
     return index.listShardsBefore(duePosition).stream()
         .filter(shardId -> !pendingCheckpoints.containsKey(shardId))
         .toList();
@@ -288,7 +290,47 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   @Override
   public synchronized List<Integer> listOverdueShards() {
     return index.listShardsBefore(
-        index.findLimitPosition(index.getWeightLimit(minLogWeight) * 3 / 2));
+        index.findLimitPosition(Math.min(maxLogWeight, getDueWeight() * 3 / 2)));
+  }
+
+  @Override
+  public DiskSpace measureSpace() {
+    long freeBytes = spares.getByteCount() + directory.getPath().toFile().getUsableSpace();
+    synchronized (this) {
+      return new DiskSpace(
+          freeBytes,
+          index.getEndPosition() - index.getStartPosition(),
+          index.getCheckpointBytes(),
+          segmentWeight);
+    }
+  }
+
+  @Override
+  public synchronized void limitLog(long maxBytes) {
+    boolean wasLimited = isLogLimited();
+    maxLogWeight = maxBytes;
+    if (!wasLimited && isLogLimited()) {
+      runInBackground(readThread, () -> spares.deleteSurplus(0));
+    }
+    // Refused writes append nothing that would end the segment.
+    if (recovered && isLogLimited() && isSegmentFull()) {
+      startSegment();
+    }
+  }
+
+  /** Returns the weight of the log beyond which shards are due. */
+  private long getDueWeight() {
+    return Math.min(index.getWeightLimit(minLogWeight), maxLogWeight / 5 * 4);
+  }
+
+  /** Returns whether the disk space keeps the log shorter than the checkpoints' cost would. */
+  private boolean isLogLimited() {
+    return getDueWeight() < index.getWeightLimit(minLogWeight);
+  }
+
+  private boolean isSegmentFull() {
+    return index.getLastSegmentWeight() - segmentPreambleWeight
+        >= Math.min(segmentWeight, maxLogWeight / 4);
   }
 
   @Override
@@ -361,7 +403,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   private void submitRecord(DiskRecord record) {
-    if (index.getLastSegmentWeight() - segmentPreambleWeight >= segmentWeight) {
+    if (isSegmentFull()) {
       startSegment();
     }
     index.applyRecord(record);
@@ -400,7 +442,8 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     long startPosition = index.getStartPosition();
     // The log grows back to its limit, and by up to two thirds more during the next checkpoints.
     long segmentLimit = index.getWeightLimit(minLogWeight) * 5 / 3 / segmentWeight + 1;
-    int spareLimit = (int) Math.max(1, segmentLimit - index.listSegmentPositions().size());
+    int spareLimit =
+        isLogLimited() ? 0 : (int) Math.max(1, segmentLimit - index.listSegmentPositions().size());
     Runnable deletion =
         () -> {
           if (!positions.isEmpty()) {

@@ -53,6 +53,15 @@ public interface ShardDisk {
   /** Returns the shards that keep so much of the log that their checkpoints cannot wait. */
   List<Integer> listOverdueShards();
 
+  /** Returns the present use of the disk, without waiting for I/O. */
+  DiskSpace measureSpace();
+
+  /**
+   * Makes shards due early enough, and overdue, if the log would exceed {@code maxBytes}. It may do
+   * so anyway, because every append is accepted.
+   */
+  void limitLog(long maxBytes);
+
   /**
    * Saves all entries after a shard's checkpoint again, atomically, so that they keep no old part
    * of the node's log.

@@ -11,24 +11,30 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class SpareSegments {
   private final DataDirectory directory;
-  private final ConcurrentLinkedQueue<Path> files;
+  private final ConcurrentLinkedQueue<Spare> files = new ConcurrentLinkedQueue<>();
+
+  private record Spare(Path path, long byteCount) {}
 
   SpareSegments(DataDirectory directory) {
     this.directory = directory;
-    files = new ConcurrentLinkedQueue<>(directory.listSpareSegments());
+    directory.listSpareSegments().forEach(this::addFile);
   }
 
   /** Keeps a segment that is no longer part of the log. */
   void addSegment(long position) {
     Path spare = directory.getSpareSegment(position);
     DurableFiles.renamePath(directory.getSegment(position).path(), spare);
-    files.add(spare);
+    addFile(spare);
+  }
+
+  long getByteCount() {
+    return files.stream().mapToLong(Spare::byteCount).sum();
   }
 
   /** Deletes the spares beyond {@code limit}. */
   void deleteSurplus(int limit) {
-    for (Path surplus; files.size() > limit && (surplus = files.poll()) != null; ) {
-      DurableFiles.deleteFile(surplus);
+    for (Spare surplus; files.size() > limit && (surplus = files.poll()) != null; ) {
+      DurableFiles.deleteFile(surplus.path);
     }
   }
 
@@ -36,13 +42,17 @@ final class SpareSegments {
   RecordFileWriter openSegment(long position, ByteBuffer buffer) {
     RecordFile file = directory.getSegment(position);
     // An operator may delete spares at any time.
-    for (Path spare; (spare = files.poll()) != null; ) {
-      if (DurableFiles.renameIfExists(spare, file.path())) {
+    for (Spare spare; (spare = files.poll()) != null; ) {
+      if (DurableFiles.renameIfExists(spare.path, file.path())) {
         return new RecordFileWriter(file, buffer);
       }
     }
     RecordFileWriter writer = new RecordFileWriter(file, buffer);
     DurableFiles.syncPath(directory.getPath());
     return writer;
+  }
+
+  private void addFile(Path path) {
+    files.add(new Spare(path, path.toFile().length()));
   }
 }

@@ -24,6 +24,11 @@ final class ChunkWriter {
   /** May exceed the limit of a chunk, which the caller must then split. */
   int eventCount;
 
+  /**
+   * The size in row blocks of the events that all {@link #writeChanges} have added, less removed.
+   */
+  long changedByteCount;
+
   /** After {@link #writeChanges}, a time after which it has no event. */
   long newestMicros;
 
@@ -118,10 +123,12 @@ final class ChunkWriter {
       StoredEvent newEvent = change.isRemoval() ? null : change.copyEvent(writtenEvent);
       listener.handleChange(change, isReplaced ? source.event : null, newEvent);
       if (isReplaced) {
+        changedByteCount -= change.getEncodedLength(source.event);
         unreadCount--;
         hasEvent = source.readEvent();
       }
       if (newEvent != null) {
+        changedByteCount += change.getEncodedLength(newEvent);
         appendEvent(newEvent);
       }
       followsChange = true;

@@ -1,6 +1,7 @@
 package dev.genlock.store.events;
 
 import dev.genlock.core.row.EventKey;
+import dev.genlock.core.row.RowBlockWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -80,6 +81,15 @@ final class EventChange {
   StoredEvent copyEvent(StoredEvent buffer) {
     buffer.setEvent(identity, row, rowOffset, rowLength);
     return buffer;
+  }
+
+  /** Returns the size in a row block of {@code event}, which has this change's identity. */
+  int getEncodedLength(StoredEvent event) {
+    return RowBlockWriter.ENTRY_HEADER_SIZE
+        + EventKey.OVERHEAD_SIZE
+        + entityKeyLength
+        + identity.idLength
+        + event.getRowLength();
   }
 
   boolean hasSameEntityKey(EventChange other) {

@@ -149,6 +149,11 @@ public final class EventTable implements SourceTable {
   }
 
   @Override
+  public long getEncodedByteCount() {
+    return writer.changedByteCount;
+  }
+
+  @Override
   public void requestCompaction() {
     entityKeys.requestCompaction();
     chunks.requestCompaction();
@@ -165,6 +170,7 @@ public final class EventTable implements SourceTable {
     entityKeys.drop();
     chunks.drop();
     rowCount = 0;
+    writer.changedByteCount = 0;
   }
 
   /** Opens the record of an entity key in {@code record}. */
@@ -288,6 +294,7 @@ public final class EventTable implements SourceTable {
     List<EventChange> merged = new ArrayList<>(head.getEventCount() + changes.size());
     while (head.readEvent()) {
       merged.add(EventChange.copyOf(entityKey, head.event));
+      writer.changedByteCount -= merged.getLast().getEncodedLength(head.event);
     }
     merged.addAll(changes);
     EventChange.sortChanges(merged);

@@ -78,6 +78,7 @@ public final class RowFile {
     }
     hasUnusedRows |= block.offset() > length;
     blocks.add(block);
+    set.recordGrowth(block.offset() + block.length() - length);
     length = block.offset() + block.length();
     rowCount += blockRowCount;
     return true;
@@ -103,6 +104,11 @@ public final class RowFile {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns the total length of the blocks. */
+  public long getLength() {
+    return length;
   }
 
   /** Returns the total length of the keys and rows. */
@@ -171,6 +177,7 @@ public final class RowFile {
   private Block addBlock(int blockLength) {
     blocks.add(new Block(id, blocks.size(), length, blockLength));
     length += blockLength;
+    set.recordGrowth(blockLength);
     return blocks.getLast();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class RowFileSet {
   private final int blockBytes;
   private final Map<Long, RowFile> filesById = new LinkedHashMap<>();
 
+  private final AtomicLong totalLength = new AtomicLong();
   private int damagedFileCount;
 
   /** {@code blockBytes} is the size of a file access, and of one step on the loop. */
@@ -83,6 +85,11 @@ public final class RowFileSet {
     }
   }
 
+  /** Returns the size of the blocks that have reached the disk. Thread-safe. */
+  public long getWrittenBytes() {
+    return totalLength.get() - io.getQueuedBytes();
+  }
+
   /** Spares periodic checks a search through all files. */
   public boolean hasDamagedFile() {
     return damagedFileCount > 0;
@@ -135,8 +142,13 @@ public final class RowFileSet {
         });
   }
 
+  void recordGrowth(long byteCount) {
+    totalLength.addAndGet(byteCount);
+  }
+
   void deleteFile(RowFile file) {
     filesById.remove(file.id);
+    totalLength.addAndGet(-file.getLength());
     damagedFileCount -= file.isDamaged() ? 1 : 0;
     file.blocks.forEach(cache::removeBlock);
     if (!file.blocks.isEmpty()) {

@@ -347,7 +347,7 @@ public final class Materializer {
             writer.importFailure = failure;
           }
         };
-    if (node.memory.allowsBackgroundWork()) {
+    if (node.memory.allowsBackgroundWork() && !node.memory.awaitsCheckpoints()) {
       Write copy =
           Write.createCopy(rows, Write.Kind.IMPORT, generations, loop.getNanoTime(), callback);
       if (tryEnqueue(writer, copy, copy.findCostlySourceId())) {

@@ -9,6 +9,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.congestion.EntryBudget;
 import dev.genlock.store.congestion.LoopReport;
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.lease.SessionMirror;
@@ -62,6 +63,7 @@ final class ShardGroup {
       PeerLinks links,
       EntryBudget entryBudget,
       NodeMemory memory,
+      DiskBudget diskBudget,
       SharedCompiler compiler) {}
 
   ShardGroup(Shared node, int index) {
@@ -89,6 +91,7 @@ final class ShardGroup {
                 limits,
                 node.settings.visibility(),
                 new ReplicationMetrics(node.host.meterRegistry())),
+            node.diskBudget,
             shardId -> Handoff.getLoopIndex(shardId, loopCount) == index);
     memory = node.memory.addShare(tables, replicas);
     materializer =

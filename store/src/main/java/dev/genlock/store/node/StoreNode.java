@@ -16,6 +16,7 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.congestion.CongestionController;
 import dev.genlock.store.congestion.SlownessReporter;
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.lease.BackfillReportQueue;
@@ -60,6 +61,7 @@ public final class StoreNode {
   private final SlownessReporter slowness;
   private final PeerLinks links;
   private final NodeMemory memory;
+  private final DiskBudget diskBudget;
   private final ShardGroups groups;
 
   /** The session as clients see it: an image takes effect here once every group has followed it. */
@@ -138,7 +140,8 @@ public final class StoreNode {
     congestion =
         new CongestionController(
             host.loop, settings.batchLimits(), session::getLease, links, host.meterRegistry);
-    memory = new NodeMemory(settings.nodeId(), settings.memoryLimitBytes());
+    diskBudget = new DiskBudget(settings.nodeId(), host.disk);
+    memory = new NodeMemory(settings.nodeId(), settings.memoryLimitBytes(), diskBudget);
     groups =
         new ShardGroups(
             new ShardGroup.Shared(
@@ -148,6 +151,7 @@ public final class StoreNode {
                 links,
                 congestion.entryBudget,
                 memory,
+                diskBudget,
                 new SharedCompiler(host.compiler)));
     slowness = new SlownessReporter(host.loop, session, links);
     servedSession = new SessionMirror(session, host.loop, Runnable::run, groups::runInOrder);
@@ -214,6 +218,11 @@ public final class StoreNode {
   /** Returns the memory of all tables. Thread-safe. */
   public long getTableBytes() {
     return memory.getUsedBytes();
+  }
+
+  /** See {@link DiskBudget#getRequiredBytes}. Thread-safe. */
+  public long getRequiredDiskBytes() {
+    return diskBudget.getRequiredBytes();
   }
 
   /** Thread-safe. */

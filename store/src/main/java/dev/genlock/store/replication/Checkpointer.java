@@ -1,7 +1,10 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.store.disk.DiskBudget;
+import dev.genlock.store.disk.DiskDemand;
 import dev.genlock.store.state.CheckpointContent;
 import dev.genlock.store.state.CheckpointScan;
+import dev.genlock.store.state.ShardSizes;
 import dev.genlock.store.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the checkpoints that the disk asks for, and those of shards that have shrunk, changed data
- * versions or lost a file, one at a time and one chunk per loop task, so that the node keeps
- * serving.
+ * versions, removed many archived rows or lost a file, one at a time and one chunk per loop task,
+ * so that the node keeps serving. A checkpoint begins only when the disk has room for it.
  *
  * <p>Shards tend to become due together. Their checkpoints are therefore paced at a multiple of the
  * log's growth, which spreads their CPU and disk time and still outruns the log. During a purge
- * they are also fast enough to write every shard within a fixed time. Those that shorten a start or
- * repair damage run at a fixed, higher rate.
+ * they are also fast enough to write every shard within a fixed time. They run at a fixed, higher
+ * rate while one is urgent, and without a limit while one is overdue.
  */
 final class Checkpointer {
   private static final double LOG_RATE_MULTIPLE = 1.5;
@@ -30,13 +33,18 @@ final class Checkpointer {
 
   private final ReplicaContext context;
   private final Map<Integer, ShardReplica> replicas;
+  private final DiskBudget.Share diskShare;
   private final Set<Integer> shrunkShardIds = new TreeSet<>();
   private final Set<Integer> urgentShardIds = new TreeSet<>();
   private @Nullable Job job;
-
   private long tickCount;
-  private long totalByteCount;
+  private DiskDemand demand = DiskDemand.NONE;
+
+  /** The loop's appended entries and row files when {@link #demand} was computed. */
+  private long checkedWrittenBytes;
+
   private long lastAppendedBytes;
+  private long lastNodeAppendedBytes;
   private long bytesPerTick = MIN_BYTES_PER_TICK;
 
   /** A job ends silently when its replica's disk content is deleted. */
@@ -46,25 +54,24 @@ final class Checkpointer {
     }
   }
 
-  Checkpointer(ReplicaContext context, Map<Integer, ShardReplica> replicas) {
+  Checkpointer(
+      ReplicaContext context, Map<Integer, ShardReplica> replicas, DiskBudget.Share diskShare) {
     this.context = context;
     this.replicas = replicas;
+    this.diskShare = diskShare;
   }
 
   void tick() {
-    if (tickCount++ % SIZE_CHECK_TICKS == 0) {
+    if (tickCount++ % SIZE_CHECK_TICKS == 0
+        || Math.abs(getWrittenBytes() - checkedWrittenBytes) > diskShare.getSegmentBytes() / 4) {
       checkSizes();
     }
-    bytesPerTick =
-        Math.max(
-            Math.max(
-                MIN_BYTES_PER_TICK, context.purger.isActive() ? totalByteCount / PURGE_TICKS : 0),
-            (long) (LOG_RATE_MULTIPLE * (context.appendedBytes - lastAppendedBytes)));
-    lastAppendedBytes = context.appendedBytes;
+    diskShare.update(demand, context.appendedBytes);
+    updateRate();
     if (job != null && job.isCurrent()) {
       return;
     }
-    job = null;
+    endJob();
     List<Integer> shardIds = new ArrayList<>();
     replicas.forEach(
         (shardId, replica) -> {
@@ -84,7 +91,8 @@ final class Checkpointer {
       boolean isUrgent = urgentShardIds.remove(shardId);
       if (!log.hasCommitsSinceCheckpoint() && !log.hasReplaceableDamage()) {
         log.moveUncommittedEntries();
-      } else {
+      } else if (diskShare.tryReserveSpace(
+          ShardSizes.computeDiskDemand(replica.getState()).unsavedBytes())) {
         log.markCheckpoint();
         shrunkShardIds.remove(shardId);
         ShardState state = replica.getState();
@@ -98,6 +106,36 @@ final class Checkpointer {
     }
   }
 
+  private long getWrittenBytes() {
+    return context.appendedBytes + context.archives.getFiles().getWrittenBytes();
+  }
+
+  private void updateRate() {
+    long nodeAppendedBytes = diskShare.sumAppendedBytes();
+    // A loop without writes keeps the segments that the other loops fill.
+    double growthBytes =
+        Math.max(
+            (double) (context.appendedBytes - lastAppendedBytes),
+            diskShare.getUnsavedFraction() * (double) (nodeAppendedBytes - lastNodeAppendedBytes));
+    lastAppendedBytes = context.appendedBytes;
+    lastNodeAppendedBytes = nodeAppendedBytes;
+    if (context.disk.listOverdueShards().stream().anyMatch(replicas::containsKey)) {
+      bytesPerTick = Long.MAX_VALUE;
+      return;
+    }
+    bytesPerTick =
+        Math.max(
+            Math.max(
+                urgentShardIds.isEmpty() ? MIN_BYTES_PER_TICK : URGENT_BYTES_PER_TICK,
+                context.purger.isActive() ? demand.dataBytes() / PURGE_TICKS : 0),
+            (long) (LOG_RATE_MULTIPLE * growthBytes));
+  }
+
+  private void endJob() {
+    job = null;
+    diskShare.releaseSpace();
+  }
+
   /** A joiner that is slower than the writes would keep the log of all shards for ever. */
   private boolean canCheckpoint(ShardReplica replica) {
     return replica.getLog().hasDisk()
@@ -107,14 +145,18 @@ final class Checkpointer {
   }
 
   private void checkSizes() {
-    totalByteCount = 0;
+    demand = DiskDemand.NONE;
+    checkedWrittenBytes = getWrittenBytes();
     shrunkShardIds.clear();
     urgentShardIds.clear();
     for (ShardReplica replica : replicas.values()) {
       ShardLog log = replica.getLog();
       if (log.hasDisk()) {
-        totalByteCount += replica.getState().getTotalByteCount();
-        if (log.checkpoints.hasCostlyReplay() || log.hasReplaceableDamage()) {
+        DiskDemand shardDemand = ShardSizes.computeDiskDemand(replica.getState());
+        demand = demand.add(shardDemand);
+        if (log.checkpoints.hasCostlyReplay(shardDemand.unsavedBytes())
+            || ShardSizes.needsPurge(replica.getState())
+            || log.hasReplaceableDamage()) {
           urgentShardIds.add(replica.getState().getShardId());
         } else if (log.checkpoints.hasShrunk()) {
           shrunkShardIds.add(replica.getState().getShardId());
@@ -135,7 +177,7 @@ final class Checkpointer {
       current.log.checkpoints.finishCheckpoint(
           () -> {
             context.metrics.checkpoints.increment();
-            job = null;
+            endJob();
             current.log.handleCheckpoint();
           });
     } else {

@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.ColumnState;
@@ -33,10 +34,12 @@ public final class ReplicaSet {
   private long newestErasureEpoch;
 
   /** Ignores the shards for which {@code ownsShard} is false. */
-  public ReplicaSet(ReplicaContext context, IntPredicate ownsShard) {
+  public ReplicaSet(ReplicaContext context, DiskBudget diskBudget, IntPredicate ownsShard) {
     this.ownsShard = ownsShard;
     this.context = context;
-    checkpointer = new Checkpointer(context, replicas);
+    checkpointer =
+        new Checkpointer(
+            context, replicas, diskBudget.addShare(context.archives.getFiles()::getWrittenBytes));
     context
         .session
         .getReferenceClocks()

@@ -75,15 +75,15 @@ final class ShardCheckpoints {
 
   /**
    * Returns whether data versions have changed, and the replay and disk space that a checkpoint
-   * saves outweigh what it writes. A replay repeats each load, and moves it to its archive again.
+   * saves outweigh the {@code unsavedBytes} that it writes. A replay repeats each load, and moves
+   * it to its archive again.
    */
-  boolean hasCostlyReplay() {
+  boolean hasCostlyReplay(long unsavedBytes) {
     long changeBytes = state.getVersionChangeBytes() - versionChangeBytes;
     return entryBytes > 0
         && (hasOldFormat
             || (changeBytes > 0
-                && entryBytes + changeBytes
-                    >= Math.max(MIN_GAIN_BYTES, state.getUnsavedByteCount() / 2)));
+                && entryBytes + changeBytes >= Math.max(MIN_GAIN_BYTES, unsavedBytes / 2)));
   }
 
   /** Returns whether a start would meet a damaged file that a new checkpoint would not need. */

@@ -222,6 +222,11 @@ final class StoreIncarnation implements AutoCloseable {
     return current == null ? 0 : current.getTableBytes();
   }
 
+  long getRequiredDiskBytes() {
+    StoreNode current = node;
+    return current == null ? 0 : current.getRequiredDiskBytes();
+  }
+
   long getDiskBytes() {
     DiskStorage storage = disk;
     return storage == null || archives.isEmpty()

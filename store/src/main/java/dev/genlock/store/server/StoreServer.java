@@ -53,6 +53,7 @@ public final class StoreServer implements AutoCloseable {
     server.registerGauge("packet.cost.seconds", StoreIncarnation::getPacketCostSeconds);
     server.registerGauge("frame.budget", StoreIncarnation::getFramesPerSecond);
     server.registerGauge("disk.bytes", StoreIncarnation::getDiskBytes);
+    server.registerGauge("disk.required.bytes", StoreIncarnation::getRequiredDiskBytes);
     server.registerGauge("memory.limit.bytes", _ -> settings.node().memoryLimitBytes());
     server.supervisor.start(server::runOnce);
     return server;

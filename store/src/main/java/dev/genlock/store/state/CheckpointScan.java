@@ -28,8 +28,8 @@ public final class CheckpointScan {
     /** The id at the checkpoint's index. */
     final int tableId;
 
-    /** The removals that precede the checkpoint's index, which no replay repeats. */
-    final long removalCount;
+    /** Null unless the version was archived at the checkpoint's index. */
+    final RowArchive.@Nullable SavePoint savePoint;
 
     boolean hasBegun;
     long changeCount;
@@ -39,7 +39,7 @@ public final class CheckpointScan {
       this.scan = scan;
       tableId = scan.getTableId();
       RowArchive archive = state.findArchive(scan.getVersionId());
-      removalCount = archive == null ? 0 : archive.getRemovalCount();
+      savePoint = archive == null ? null : archive.createSavePoint();
     }
   }
 
@@ -76,10 +76,7 @@ public final class CheckpointScan {
     RowArchive archive = state.findArchive(version.scan.getVersionId());
     int previousSize = content.rows.size();
     List<RowFile> files =
-        archive == null
-            ? List.of()
-            : archive.trySave(
-                Math.min(version.removalCount, archive.getRemovalCount()), tableId, content.rows);
+        archive == null ? List.of() : archive.trySave(version.savePoint, tableId, content.rows);
     if (files == null) {
       return WAITING;
     }

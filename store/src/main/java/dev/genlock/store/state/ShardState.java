@@ -235,20 +235,6 @@ public final class ShardState {
     return byteCount;
   }
 
-  /** Returns the part of {@link #getTableByteCount} that a checkpoint would have to write. */
-  public long getUnsavedByteCount() {
-    long byteCount = 0;
-    for (ShardTable source : sources.values()) {
-      byteCount += getUnsavedByteCount(source.rows, source.copy);
-      byteCount += getUnsavedByteCount(source.stagedRows, source.stagedCopy);
-    }
-    return byteCount;
-  }
-
-  private static long getUnsavedByteCount(@Nullable Table rows, TableCopy copy) {
-    return rows == null || copy.findParts(rows) != null ? 0 : rows.getByteCount();
-  }
-
   /**
    * Returns a total that grows by the replay cost of each switch, and by the size of each dropped
    * archive or staged table.

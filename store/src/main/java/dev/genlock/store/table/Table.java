@@ -42,4 +42,9 @@ public interface Table {
 
   /** Returns the total length of the current keys and rows, without overhead. */
   long getByteCount();
+
+  /** Returns the size of the rows in row blocks, as a checkpoint writes them. */
+  default long getEncodedByteCount() {
+    return getByteCount() + getRowCount() * RowBlockWriter.ENTRY_HEADER_SIZE;
+  }
 }

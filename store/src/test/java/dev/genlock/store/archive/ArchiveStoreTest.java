@@ -115,7 +115,7 @@ class ArchiveStoreTest {
         archive.addRow(parseRow("added" + step + "=value"));
         archive.removeRows(parseRow("added" + random.nextLong(step + 1) + "=val"));
       }
-      archive.trySave(archive.getRemovalCount(), TABLE_ID, new RowBlockWriter());
+      archive.trySave(archive.createSavePoint(), TABLE_ID, new RowBlockWriter());
       if (random.nextBoolean()) {
         loop.runStep();
       }
@@ -160,16 +160,16 @@ class ArchiveStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void removalsReturnTheirMemoryAfterAPurgeOrOnceTheyAreMany(boolean areMany) {
+  void manyRemovalsAskForAPurgeWhichReturnsTheirMemory(boolean areMany) {
     store.endRecovery();
     List<String> rows = createRows("key", areMany ? ArchiveStore.MAX_UNPURGED_REMOVAL_COUNT : 500);
     archive.adoptTable(createTable(rows));
     archive.addRow(parseRow("kept=value"));
     rows.forEach(row -> archive.removeRows(parseRow(row)));
 
-    if (!areMany) {
-      purge();
-    }
+    assertThat(archive.needsPurge()).isEqualTo(areMany);
+    purge();
+    assertThat(archive.needsPurge()).isFalse();
     loop.runUntil(
         () -> {
           memory.reclaim();
@@ -186,7 +186,7 @@ class ArchiveStoreTest {
     archive.adoptTable(createTable(createRows("key", 500)));
     archive.removeRows(parseRow("key1=value"));
     long cursor = scanPage(0, 100, new ArrayList<>());
-    archive.trySave(1, TABLE_ID, new RowBlockWriter());
+    archive.trySave(archive.createSavePoint(), TABLE_ID, new RowBlockWriter());
     loop.runUntil(() -> findFiles(directory, "key").size() > 1);
 
     archive.drop();
@@ -217,7 +217,8 @@ class ArchiveStoreTest {
     long byteCount = archive.getByteCount();
     for (int replay = 0; replay < 20; replay++) {
       rows.forEach(row -> archive.addRow(parseRow(row)));
-      loop.runUntil(() -> archive.getByteCount() < 3 * byteCount);
+      purge();
+      assertThat(archive.getByteCount()).isLessThan(3 * byteCount);
     }
 
     assertThat(Set.copyOf(scanRows(1000))).isEqualTo(Set.copyOf(rows));
@@ -280,7 +281,7 @@ class ArchiveStoreTest {
   }
 
   private List<RowFile> trySave() {
-    return archive.trySave(archive.getRemovalCount(), TABLE_ID, new RowBlockWriter());
+    return archive.trySave(archive.createSavePoint(), TABLE_ID, new RowBlockWriter());
   }
 
   private void commitFiles(List<RowFile> committedFiles) {

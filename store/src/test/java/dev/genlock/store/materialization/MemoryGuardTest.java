@@ -12,6 +12,7 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import dev.genlock.store.disk.TestDiskBudgets;
 import dev.genlock.store.materialization.row.Write;
 import dev.genlock.store.materialization.write.MemoryGuard;
 import dev.genlock.store.table.RowTable;
@@ -88,10 +89,21 @@ class MemoryGuardTest {
     RowTable table = shard.memory.createTable(1);
     long limitBytes = writeRowsAndMeasurePeak(table, 900) * 100 / 85;
     MemoryGuard guard =
-        MemoryGuard.create("test", shard.memory, () -> 0, _ -> table.getByteCount(), limitBytes);
+        MemoryGuard.create(
+            "test",
+            shard.memory,
+            () -> 0,
+            _ -> table.getByteCount(),
+            limitBytes,
+            TestDiskBudgets.createUnlimited());
     MemoryGuard fullGuard =
         MemoryGuard.create(
-            "test", shard.memory, () -> 0, _ -> table.getByteCount(), shard.memory.getUsedBytes());
+            "test",
+            shard.memory,
+            () -> 0,
+            _ -> table.getByteCount(),
+            shard.memory.getUsedBytes(),
+            TestDiskBudgets.createUnlimited());
 
     table.requestCompaction();
     for (int step = 0; step < 40; step++) {
@@ -108,7 +120,12 @@ class MemoryGuardTest {
   private boolean isAccepted(long usedPercent, WriteKind kind, long key, boolean isDelete) {
     return isAccepted(
         new MemoryGuard(
-            "test", () -> usedPercent, () -> reclaimablePercent, _ -> sourcePercent, 100),
+            "test",
+            () -> usedPercent,
+            () -> reclaimablePercent,
+            _ -> sourcePercent,
+            100,
+            TestDiskBudgets.createUnlimited()),
         kind,
         key,
         isDelete);

@@ -34,6 +34,7 @@ import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.disk.TestDiskBudgets;
 import dev.genlock.store.materialization.dataversion.VersionMerge;
 import dev.genlock.store.materialization.generation.GenerationIndex;
 import dev.genlock.store.materialization.row.Write;
@@ -139,7 +140,13 @@ public final class ShardFixture implements AutoCloseable {
             limits,
             generations,
             workers,
-            new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, () -> 0, _ -> 0, 100),
+            new MemoryGuard(
+                "test",
+                () -> isMemoryFull ? 100 : 0,
+                () -> 0,
+                _ -> 0,
+                100,
+                TestDiskBudgets.createUnlimited()),
             () -> hasLease,
             micros -> micros);
     producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID, 0);

@@ -11,6 +11,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.archive.ArchiveStore;
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.disk.RowFileDirectory;
 import dev.genlock.store.lease.RegistrySession;
@@ -68,6 +69,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
                 LIMITS,
                 VisibilitySettings.DEFAULT,
                 metrics),
+            new DiskBudget(NODE_ID, disk),
             _ -> true);
     replicas.recover();
     archiveFiles.deleteOtherBlocks(archives.getFiles().listLastBlocks());

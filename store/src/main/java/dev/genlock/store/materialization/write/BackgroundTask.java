@@ -62,7 +62,9 @@ public abstract class BackgroundTask {
 
   /** Returns whether {@link #runStep} can make progress now. */
   public final boolean isReady() {
-    return failure == null && (canAddRows() || canReadPage());
+    return failure == null
+        && (canAddRows() || canReadPage())
+        && !shard.node().memory.awaitsCheckpoints();
   }
 
   /** Returns whether it has read rows that it still has to add. */

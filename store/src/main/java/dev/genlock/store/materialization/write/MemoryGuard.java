@@ -7,6 +7,7 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.materialization.row.Write;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.Table;
@@ -18,8 +19,9 @@ import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
- * Decides what a node may still store. Background work stops first. At the limit, streams can still
- * overwrite and delete rows, because that takes no more memory.
+ * Decides what a node may still store, in its table memory and within its {@link DiskBudget}.
+ * Background work stops first. At the limit, streams can still overwrite and delete rows, because
+ * that takes no more memory.
  */
 public final class MemoryGuard {
   /** Tombstones of absent keys, and trailers, may exceed the limit by this factor. */
@@ -35,6 +37,7 @@ public final class MemoryGuard {
   private final LongSupplier reclaimableBytes;
   private final IntToLongFunction getSourceBytes;
   private final long limitBytes;
+  private final DiskBudget disk;
 
   /** {@code getSourceBytes} gives the size of a source generation in all replicas of the node. */
   public MemoryGuard(
@@ -42,7 +45,9 @@ public final class MemoryGuard {
       LongSupplier usedBytes,
       LongSupplier reclaimableBytes,
       IntToLongFunction getSourceBytes,
-      long limitBytes) {
+      long limitBytes,
+      DiskBudget disk) {
+    this.disk = disk;
     this.getSourceBytes = getSourceBytes;
     this.nodeId = nodeId;
     this.usedBytes = usedBytes;
@@ -59,13 +64,15 @@ public final class MemoryGuard {
       TableFactory tables,
       LongSupplier backfillingBytes,
       IntToLongFunction getSourceBytes,
-      long limitBytes) {
+      long limitBytes,
+      DiskBudget disk) {
     return new MemoryGuard(
         nodeId,
         () -> tables.getUsedBytes() - tables.getDuplicateBytes(),
         () -> estimateReclaimableBytes(tables, backfillingBytes.getAsLong()),
         getSourceBytes,
-        limitBytes);
+        limitBytes,
+        disk);
   }
 
   static long estimateReclaimableBytes(TableFactory tables, long backfillingBytes) {
@@ -83,14 +90,27 @@ public final class MemoryGuard {
         () -> reclaimableBytes.getAsLong() + otherReclaimableBytes.getAsLong(),
         sourceId ->
             getSourceBytes.applyAsLong(sourceId) + getOtherSourceBytes.applyAsLong(sourceId),
-        limitBytes);
+        limitBytes,
+        disk);
   }
 
   public boolean allowsBackgroundWork() {
+    return hasBackgroundMemory() && disk.allowsBackgroundWork();
+  }
+
+  /** Returns whether background work must pause until checkpoints have shortened the log. */
+  public boolean awaitsCheckpoints() {
+    return disk.isLogFull();
+  }
+
+  private boolean hasBackgroundMemory() {
     return usedBytes.getAsLong() < MemoryLimits.BACKGROUND_FRACTION * limitBytes;
   }
 
   public GenlockException createBackgroundFailure() {
+    if (hasBackgroundMemory() && !disk.allowsBackgroundWork()) {
+      return disk.createFailure("loads, backfills and reshards");
+    }
     return new GenlockException(
         ErrorCode.INSUFFICIENT_MEMORY,
         "the tables of node %s use %d of %d bytes, and the last %.0f%% are reserved for streams; add nodes or retire generations"
@@ -101,17 +121,22 @@ public final class MemoryGuard {
                 100 * (1 - MemoryLimits.BACKGROUND_FRACTION)));
   }
 
-  /** Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}. */
+  /**
+   * Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}, and
+   * OVERLOADED if it may after its next checkpoints.
+   */
   public void checkWrite(ShardState state, ClientRequest.Write write) {
-    if (allowsBackgroundWork()) {
-      return;
-    }
     boolean isLoad =
         switch (write.kind()) {
           case PUSH, SESSION, OVERWRITE -> false;
-          case LOAD, RESTORE -> true;
-          case REPLACE -> throw createBackgroundFailure();
+          case LOAD, RESTORE, REPLACE -> true;
         };
+    disk.checkLogSpace(isLoad);
+    if (allowsBackgroundWork()) {
+      return;
+    } else if (write.kind() == ClientRequest.WriteKind.REPLACE) {
+      throw createBackgroundFailure();
+    }
     if ((isLoad || isFullBeyondTimeout())
         && needsMemory(state, new RowBlockReader(write.rows()), _ -> true)) {
       throw isLoad
@@ -121,19 +146,26 @@ public final class MemoryGuard {
               "the tables of node %s have reached its memory limit; add nodes, retire generations or set a retention"
                   .formatted(nodeId));
     }
-    if (usedBytes.getAsLong() >= (1 - SMALL_SOURCE_FRACTION) * limitBytes) {
-      Map<Integer, Long> bytesBySourceId = new HashMap<>();
-      IntPredicate isLarge =
-          sourceId ->
-              bytesBySourceId.computeIfAbsent(sourceId, getSourceBytes::applyAsLong)
-                  > SMALL_SOURCE_FRACTION * limitBytes;
-      if (needsMemory(state, new RowBlockReader(write.rows()), isLarge)) {
-        throw new GenlockException(
-            ErrorCode.INSUFFICIENT_MEMORY,
-            "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
-                .formatted(nodeId, 100 * SMALL_SOURCE_FRACTION));
-      }
+    if (usedBytes.getAsLong() >= (1 - SMALL_SOURCE_FRACTION) * limitBytes
+        && growsLargeSource(state, write, limitBytes)) {
+      throw new GenlockException(
+          ErrorCode.INSUFFICIENT_MEMORY,
+          "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
+              .formatted(nodeId, 100 * SMALL_SOURCE_FRACTION));
+    } else if (!disk.allowsGrowth()
+        && growsLargeSource(state, write, Math.min(limitBytes, disk.getDataBytes()))) {
+      throw disk.createFailure("the growth of large sources");
     }
+  }
+
+  private boolean growsLargeSource(ShardState state, ClientRequest.Write write, long totalBytes) {
+    Map<Integer, Long> bytesBySourceId = new HashMap<>();
+    return needsMemory(
+        state,
+        new RowBlockReader(write.rows()),
+        sourceId ->
+            bytesBySourceId.computeIfAbsent(sourceId, getSourceBytes::applyAsLong)
+                > SMALL_SOURCE_FRACTION * totalBytes);
   }
 
   /** A small source must not fail for the memory of a failed backfill or of a compaction. */

@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization.write;
 
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.TableFactory;
@@ -16,9 +17,11 @@ import java.util.stream.Collectors;
 public final class NodeMemory {
   private final String nodeId;
   private final long limitBytes;
+  private final DiskBudget disk;
   private final List<Share> shares = new ArrayList<>();
 
-  public NodeMemory(String nodeId, long limitBytes) {
+  public NodeMemory(String nodeId, long limitBytes, DiskBudget disk) {
+    this.disk = disk;
     this.nodeId = nodeId;
     this.limitBytes = limitBytes;
   }
@@ -52,7 +55,8 @@ public final class NodeMemory {
                   tables,
                   replicas::getBackfillingTableBytes,
                   replicas::getSourceBytes,
-                  limitBytes)
+                  limitBytes,
+                  disk)
               .addOtherLoops(
                   () -> sumOthers(other -> other.tables.getUsedBytes() - other.duplicateBytes),
                   () -> sumOthers(other -> other.reclaimableBytes),
