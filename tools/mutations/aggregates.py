@@ -11,7 +11,7 @@ MUTATIONS = [
     ),
     Mutation(
         "aggregate-discarded-tiles",
-        [("Summary", "if (startTileIndex < minTileIndex)", "if (false)")],
+        [("Summary", "startTileIndex < minTileIndex ||", "")],
         "aggregate",
         "SummaryTest",
     ),
@@ -124,7 +124,7 @@ MUTATIONS = [
     ),
     Mutation(
         "event-overlapping-write",
-        [("AggregateReads", "if (key.validate(stamp))", "if (true)")],
+        [("AggregateReads", "!key.validate(stamp) ||", "")],
         "store",
         "AggregateReadsTest",
     ),

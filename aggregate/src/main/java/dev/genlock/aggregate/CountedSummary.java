@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A summary with counts by value and tile, from which the subclass maintains a result for each
  * suffix. Reads use only those results. The values form a linked list, which is in ascending order
  * if the subclass asks for that.
+ *
+ * <p>A tile with too many values is an error, so it keeps only a few more and omits the others. Its
+ * counts are then lower bounds, which prove the error until retractions have used up the margin.
  */
 abstract class CountedSummary extends Summary {
   /** The size of a value's count in one tile, with the spare capacity of its array. */
@@ -20,8 +23,13 @@ abstract class CountedSummary extends Summary {
   /** The number of distinct values in the row's tile. */
   private static final int TILE_VALUE_COUNT = 0;
 
+  /** The number of the tile's inputs that no count includes. */
+  private static final int OMITTED_INPUT_COUNT = 1;
+
   /** The first word of a row that belongs to the subclass. */
-  static final int FIRST_SUFFIX_WORD = 1;
+  static final int FIRST_SUFFIX_WORD = 2;
+
+  private static final int MAX_KEPT_VALUE_COUNT = AggregateFunction.MAX_TILE_VALUE_COUNT * 9 / 8;
 
   @Nullable ValueCounts firstValue;
 
@@ -31,6 +39,8 @@ abstract class CountedSummary extends Summary {
 
   /** The size of the values and their counts. */
   private long valueByteCount;
+
+  private boolean needsOmittedInputs;
 
   CountedSummary(Accumulator accumulator, int suffixWordCount, boolean isSorted) {
     super(accumulator, FIRST_SUFFIX_WORD + suffixWordCount);
@@ -91,6 +101,12 @@ abstract class CountedSummary extends Summary {
   @Override
   void onRowInserted(int row) {
     words[getOffset(row) + TILE_VALUE_COUNT] = 0;
+    words[getOffset(row) + OMITTED_INPUT_COUNT] = 0;
+  }
+
+  @Override
+  final boolean needsRebuild() {
+    return needsOmittedInputs;
   }
 
   @Override
@@ -105,7 +121,15 @@ abstract class CountedSummary extends Summary {
 
   final void addCount(int row, Value key, long delta) {
     ValueCounts value = values.get(key);
-    if (value == null) {
+    int offset = getOffset(row);
+    boolean omitsNewValues =
+        delta > 0
+            ? words[offset + TILE_VALUE_COUNT] >= MAX_KEPT_VALUE_COUNT
+            : words[offset + OMITTED_INPUT_COUNT] > 0;
+    if (omitsNewValues && (value == null || !value.hasTile(getTileIndex(row)))) {
+      words[offset + OMITTED_INPUT_COUNT] += delta;
+      return;
+    } else if (value == null) {
       value = addValue(key);
     }
     long oldLastTileIndex = value.getLastTileIndex();
@@ -133,6 +157,7 @@ abstract class CountedSummary extends Summary {
     words[offset] += delta;
     if (wasExceeded != (words[offset] > AggregateFunction.MAX_TILE_VALUE_COUNT)) {
       addErrorCount(row, delta);
+      needsOmittedInputs |= words[getOffset(row) + OMITTED_INPUT_COUNT] > 0;
     }
   }
 

@@ -23,7 +23,10 @@ public abstract class Summary {
     COMPLETE,
     /** A write overlapped the read, or a repair is pending. Read again afterwards. */
     BUSY,
-    /** The window starts before {@link #discardBefore}'s time. Scan the events, or refuse. */
+    /**
+     * The window starts before {@link #discardBefore}'s time, or needs inputs that were not kept.
+     * Scan the events, or refuse.
+     */
     DISCARDED
   }
 
@@ -244,7 +247,7 @@ public abstract class Summary {
 
   private ReadOutcome readUnvalidated(Window window, long readMicros, AggregateResult result) {
     long startTileIndex = window.getStartTile(readMicros);
-    if (startTileIndex < minTileIndex) {
+    if (startTileIndex < minTileIndex || needsRebuild()) {
       return ReadOutcome.DISCARDED;
     }
     if (needsRepair()) {
@@ -278,6 +281,11 @@ public abstract class Summary {
   void onTilesDiscarded() {}
 
   void repairSlice(EventCursor cursor, int maxItemCount) {}
+
+  /** Returns whether results depend on inputs that the summary has not kept. */
+  boolean needsRebuild() {
+    return false;
+  }
 
   /** Returns the offset in {@link #words} of the subclass's words in {@code row}. */
   final int getOffset(int row) {

@@ -36,6 +36,11 @@ final class ValueCounts extends Value {
     return pairCount == 0 ? NO_TILE : getTileIndex(pairCount - 1);
   }
 
+  boolean hasTile(long tileIndex) {
+    int index = findPair(tileIndex);
+    return index < pairCount && getTileIndex(index) == tileIndex;
+  }
+
   /** Returns the count in the suffix at {@code tileIndex}. */
   long countFrom(long tileIndex) {
     long count = 0;

@@ -28,7 +28,7 @@ public final class ViewReader {
     COMPLETE,
     /** A write overlapped the read of a summary, or its repair is pending. */
     BUSY,
-    /** The summary has dropped tiles that this read time needs. */
+    /** The summary has dropped tiles or inputs that this read needs. */
     DISCARDED,
     /** The windows hold more events than the scan may visit. */
     TOO_MANY_EVENTS,

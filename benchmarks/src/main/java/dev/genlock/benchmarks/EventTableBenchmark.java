@@ -223,7 +223,17 @@ public final class EventTableBenchmark implements AutoCloseable {
     for (int index = 0; index < count; index++) {
       int length = lookups.findRow(index, keys, index * Long.BYTES, Long.BYTES);
       ViewReader reader =
-          reads.readRow(selection, lookups, index, length, largeKeys, WATERMARK, NOW_MICROS);
+          reads.readRow(
+              selection,
+              lookups,
+              index,
+              length,
+              keys,
+              index * Long.BYTES,
+              Long.BYTES,
+              largeKeys,
+              WATERMARK,
+              NOW_MICROS);
       Objects.requireNonNull(reader, "a key was refused");
     }
   }

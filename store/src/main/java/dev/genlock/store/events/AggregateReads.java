@@ -16,9 +16,6 @@ public final class AggregateReads {
   /** The most events that one read of one key scans, in about half a millisecond. */
   public static final int MAX_SCANNED_EVENT_COUNT = 2 * TableSummaries.EAGER_EVENT_COUNT;
 
-  /** Building a summary costs about as much as this many scans. */
-  private static final int SCAN_COUNT_PER_SUMMARY = 4;
-
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int MAX_SPIN_COUNT = 1 << 12;
   private static final int MAX_READER_COUNT = 1024;
@@ -30,18 +27,22 @@ public final class AggregateReads {
   /**
    * Returns the reader that holds the row of a lookup, or null if the key cannot be read now.
    *
-   * @param recordLength the result of {@link LookupBatch#findRow}
+   * @param recordLength the result of {@link LookupBatch#findRow} for {@code key}
    */
   public @Nullable ViewReader readRow(
       AggregateSelection selection,
       LookupBatch lookups,
       int lookup,
       int recordLength,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
       LargeKeyIndex largeKeys,
       Watermark watermark,
       long readMicros) {
     ViewReader reader = getReader(selection);
     reader.setTimes(readMicros, watermark.watermarkMicros(), watermark.completeSinceMicros());
+
     ChunkReader record = cursor.reader;
     if (recordLength > 0) {
       lookups.copyRange(lookup, 0, recordLength, record.reserve(recordLength));
@@ -49,8 +50,9 @@ public final class AggregateReads {
     record.open(Math.max(0, recordLength));
     Outcome outcome;
     if (record.isHead()) {
-      LargeKey key = largeKeys.findKey(record.chunk);
-      outcome = key == null ? Outcome.BUSY : readLargeKey(key, selection.transform(), reader);
+      LargeKey largeKey = largeKeys.findKey(record.chunk, key, keyOffset, keyLength);
+      outcome =
+          largeKey == null ? Outcome.BUSY : readLargeKey(largeKey, selection.transform(), reader);
     } else {
       outcome = scanKey(null, reader);
     }
@@ -87,29 +89,45 @@ public final class AggregateReads {
       return Outcome.COMPLETE;
     }
     // A write overlaps only a read that began before the key was pending, so retries are rare.
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      long stamp = key.tryOptimisticRead();
-      for (int spinCount = 0; stamp == 0 && spinCount < MAX_SPIN_COUNT; spinCount++) {
-        Thread.onSpinWait();
-        stamp = key.tryOptimisticRead();
-      }
-      if (attempt > 0 && !key.tryLoadRecord(cursor.reader)) {
-        break;
-      } else if (stamp == 0
-          || key.sealedVersion != KeyReference.getSealedVersion(cursor.reader.chunk)) {
-        continue;
-      }
-      long version = KeyReference.getVersion(cursor.reader.chunk);
-      summary = key.findSummary(view);
-      Outcome outcome = readUnvalidated(key, summary, view, reader);
-      if (key.validate(stamp)) {
-        if (summary != null && outcome == Outcome.COMPLETE) {
-          summary.cachedRow = reader.cacheRow(cached, version);
-        }
+    for (int attempt = 1; ; attempt++) {
+      Outcome outcome =
+          key.isResident()
+              ? readResidentKey(key, view, reader)
+              : readTemporaryKey(key, view, reader);
+      if (outcome != null) {
         return outcome;
       }
+      key.owner.awaitChange(key, MAX_SPIN_COUNT);
+      if (attempt == MAX_ATTEMPT_COUNT || !key.tryLoadRecord(cursor.reader)) {
+        return Outcome.BUSY;
+      }
+      key = key.owner.openKey(cursor.reader.chunk, key.entityKey, 0, key.entityKey.length);
     }
-    return Outcome.BUSY;
+  }
+
+  /** Returns null if a change of the sealed chunks has followed the record's lookup. */
+  private @Nullable Outcome readResidentKey(LargeKey key, ViewTransform view, ViewReader reader) {
+    long stamp = key.tryOptimisticRead();
+    if (stamp == 0 || key.sealedVersion != KeyReference.getSealedVersion(cursor.reader.chunk)) {
+      return null;
+    }
+    long version = KeyReference.getVersion(cursor.reader.chunk);
+    KeySummary summary = key.findSummary(view);
+    Outcome outcome = readUnvalidated(key, summary, view, reader);
+    // The changes of a released key take the lock of another object.
+    if (!key.validate(stamp) || !key.isResident()) {
+      return null;
+    } else if (summary != null && outcome == Outcome.COMPLETE) {
+      summary.cachedRow = reader.cacheRow(summary.cachedRow, version);
+    }
+    return outcome;
+  }
+
+  /** As {@link #readResidentKey}, for a key whose lock no writer takes. */
+  private @Nullable Outcome readTemporaryKey(LargeKey key, ViewTransform view, ViewReader reader) {
+    long sealedVersion = KeyReference.getSealedVersion(cursor.reader.chunk);
+    Outcome outcome = readUnvalidated(key, null, view, reader);
+    return key.owner.isUnchanged(key, sealedVersion, cursor.reader) ? outcome : null;
   }
 
   private Outcome readUnvalidated(
@@ -124,8 +142,8 @@ public final class AggregateReads {
         summary.isOutdated = true;
       }
     }
-    if ((summary == null || summary.isOutdated) && ++key.scanCount % SCAN_COUNT_PER_SUMMARY == 0) {
-      key.tableSummaries.requestSummary(key, view);
+    if (summary == null || summary.isOutdated) {
+      key.owner.recordScan(key, view);
     }
     return scanKey(key, reader);
   }

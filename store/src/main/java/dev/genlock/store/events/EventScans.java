@@ -103,7 +103,8 @@ final class EventScans {
   private @Nullable EventIdentity appendEvents(
       byte[] entityKey, EventIdentity end, long endSize, int tableId, RowBlockWriter output) {
     table.loadRecord(entityKey, 0, entityKey.length, cursor.reader);
-    cursor.selectRecord(cursor.reader.isHead() ? table.getLargeKey(cursor.reader) : null);
+    cursor.selectRecord(
+        cursor.reader.isHead() ? table.getLargeKey(cursor.reader, entityKey) : null);
     cursor.seekBefore(end);
     System.arraycopy(entityKey, 0, eventKey, 0, entityKey.length);
     while (cursor.moveToPreviousRow()) {

@@ -10,8 +10,6 @@ import dev.genlock.store.table.TableFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,7 +35,8 @@ public final class EventTable implements SourceTable {
 
   private static final ChunkWriter.ChangeListener IGNORE_CHANGES = (_, _, _) -> {};
 
-  final TableSummaries summaries = new TableSummaries(this::sealHead);
+  final TableSummaries summaries;
+  private final LargeKeySet keys;
   private final SourceTable entityKeys;
   private final SourceTable chunks;
   private final TableFactory memory;
@@ -57,6 +56,8 @@ public final class EventTable implements SourceTable {
     this.entityKeys = entityKeys;
     chunks = memory.createSourceTable(seed);
     this.largeKeys = largeKeys;
+    keys = new LargeKeySet(entityKeys, chunks, largeKeys);
+    summaries = new TableSummaries(keys, this::sealHead);
     scans = new EventScans(this, entityKeys);
   }
 
@@ -113,9 +114,10 @@ public final class EventTable implements SourceTable {
       return false;
     }
     EventIdentity identity = EventIdentity.borrow(key, keyOffset, keyLength);
-    loadRecord(key, keyOffset, EventKey.getEntityKeyLength(key, keyOffset, keyLength), reader);
+    int entityKeyLength = EventKey.getEntityKeyLength(key, keyOffset, keyLength);
+    loadRecord(key, keyOffset, entityKeyLength, reader);
     if (reader.isHead() && identity.timeMicros <= KeyReference.getSealedMicros(reader.chunk)) {
-      LargeKey largeKey = getLargeKey(reader);
+      LargeKey largeKey = keys.openKey(reader.chunk, key, keyOffset, entityKeyLength);
       largeKey.tryLoadChunk(largeKey.getChunk(identity).id(), reader);
     }
     return reader.trySeek(identity);
@@ -166,7 +168,8 @@ public final class EventTable implements SourceTable {
 
   @Override
   public void drop() {
-    summaries.listKeys().forEach(this::forgetKey);
+    keys.getResidentKeys().forEach(summaries::removeSummaries);
+    keys.drop();
     entityKeys.drop();
     chunks.drop();
     rowCount = 0;
@@ -179,8 +182,12 @@ public final class EventTable implements SourceTable {
     record.tryLoad(entityKeys, hash, key, keyOffset, keyLength);
   }
 
-  LargeKey getLargeKey(ChunkReader head) {
-    return Objects.requireNonNull(largeKeys.findKey(head.chunk));
+  LargeKey getLargeKey(ChunkReader head, byte[] entityKey) {
+    return keys.openKey(head.chunk, entityKey, 0, entityKey.length);
+  }
+
+  private LargeKey getLargeKey(ChunkReader head, EventChange change) {
+    return keys.openKey(head.chunk, change.key, change.keyOffset, change.entityKeyLength);
   }
 
   /**
@@ -191,7 +198,7 @@ public final class EventTable implements SourceTable {
     EventChange first = changes.getFirst();
     bytesSinceReclaim += record.length;
     if (record.isHead() && !extendsHead(record, changes)) {
-      mergeIntoChunks(record, changes);
+      mergeIntoChunks(getLargeKey(record, first), record, changes);
     } else {
       rowCount += writer.writeChanges(record, changes, 0, changes.size(), IGNORE_CHANGES);
       if (!record.isHead()) {
@@ -201,7 +208,7 @@ public final class EventTable implements SourceTable {
         KeyReference.incrementVersion(headRecord);
         saveHead(first.key, first.keyOffset, first.entityKeyLength);
       } else {
-        appendToChunks(record);
+        appendToChunks(getLargeKey(record, first), record);
       }
     }
     if (bytesSinceReclaim >= REPLACED_BYTES_PER_RECLAIM) {
@@ -245,6 +252,9 @@ public final class EventTable implements SourceTable {
   }
 
   private void saveEmptyHead(LargeKey key) {
+    if (key.eventCount >= TableSummaries.EAGER_EVENT_COUNT && !key.isResident()) {
+      keys.retainKey(key);
+    }
     KeyReference.write(headRecord, key);
     writer.begin();
     saveHead(key.entityKey, 0, key.entityKey.length);
@@ -259,11 +269,10 @@ public final class EventTable implements SourceTable {
       entityKeys.put(hash, key, keyOffset, keyLength, writer.finishChunk(), 0, writer.length);
     } else {
       byte[] entityKey = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
-      LargeKey largeKey = new LargeKey(entityKey, entityKeys, chunks, summaries);
+      LargeKey largeKey = keys.createKey(entityKey);
       largeKey.sealedMicros = writer.newestMicros;
       largeKeyWriter.createChunks(largeKey);
-      summaries.addKey(largeKey);
-      largeKeys.addKey(largeKey);
+
       saveEmptyHead(largeKey);
       summaries.handleGrowth(largeKey, 0);
     }
@@ -273,24 +282,25 @@ public final class EventTable implements SourceTable {
   private void sealHead(LargeKey key) {
     key.tryLoadRecord(reader);
     if (reader.getEventCount() > 0) {
-      mergeIntoChunks(reader, List.of());
+      mergeIntoChunks(key, reader, List.of());
     }
   }
 
   /** Seals the events in {@code writer}, which replace those of {@code head}. */
-  private void appendToChunks(ChunkReader head) {
+  private void appendToChunks(LargeKey key, ChunkReader head) {
     changeChunks(
+        key,
         head,
         writer.newestMicros,
-        key -> {
+        () -> {
           summaries.insertEvents(key, largeKeyWriter.appendEvents(key));
           saveEmptyHead(key);
         });
   }
 
   /** Applies the events of {@code head}, and then {@code changes}, to the sealed chunks. */
-  private void mergeIntoChunks(ChunkReader head, List<EventChange> changes) {
-    byte[] entityKey = getLargeKey(head).entityKey;
+  private void mergeIntoChunks(LargeKey key, ChunkReader head, List<EventChange> changes) {
+    byte[] entityKey = key.entityKey;
     List<EventChange> merged = new ArrayList<>(head.getEventCount() + changes.size());
     while (head.readEvent()) {
       merged.add(EventChange.copyOf(entityKey, head.event));
@@ -299,9 +309,10 @@ public final class EventTable implements SourceTable {
     merged.addAll(changes);
     EventChange.sortChanges(merged);
     changeChunks(
+        key,
         head,
         merged.getFirst().identity.timeMicros,
-        key -> {
+        () -> {
           rowCount -= key.eventCount + head.getEventCount();
           largeKeyWriter.changeChunks(key, merged, summaries.beginChanges(key));
           summaries.finishChanges(key);
@@ -309,7 +320,8 @@ public final class EventTable implements SourceTable {
           if (!changes.isEmpty() && largeKeyWriter.tryMergeChunks(key)) {
             saveSmallKey(entityKey, 0, entityKey.length);
             key.removeChunks();
-            forgetKey(key);
+            summaries.removeSummaries(key);
+            keys.removeKey(key);
           } else {
             saveEmptyHead(key);
           }
@@ -317,23 +329,17 @@ public final class EventTable implements SourceTable {
   }
 
   /** Runs {@code change} under the key's lock. It seals no event after {@code newestMicros}. */
-  private void changeChunks(ChunkReader head, long newestMicros, Consumer<LargeKey> change) {
-    LargeKey key = getLargeKey(head);
+  private void changeChunks(LargeKey key, ChunkReader head, long newestMicros, Runnable change) {
     long oldEventCount = key.eventCount;
     long stamp = key.writeLock();
     try {
       key.sealedVersion = KeyReference.getVersion(head.chunk) + 1;
       key.sealedMicros = Math.max(key.sealedMicros, newestMicros);
-      change.accept(key);
+      keys.changeChunks(key, change);
     } finally {
       key.unlockWrite(stamp);
     }
     bytesSinceReclaim += largeKeyWriter.getLoadedLength();
     summaries.handleGrowth(key, oldEventCount);
-  }
-
-  private void forgetKey(LargeKey key) {
-    summaries.removeKey(key);
-    largeKeys.removeKey(key);
   }
 }

@@ -1,7 +1,6 @@
 package dev.genlock.store.events;
 
 import dev.genlock.aggregate.EventRows;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the events of one key, which has one chunk or is a {@link LargeKey}. */
@@ -11,12 +10,13 @@ final class KeyCursor implements EventRows {
   /** Whether a chunk was missing, because the key changed or its table was dropped meanwhile. */
   boolean hasLostChunk;
 
+  private final ChunkIndex index = new ChunkIndex();
   private @Nullable LargeKey key;
 
   private boolean includesRecord;
 
-  /** The least identity of the open chunk of {@code key}, or null while its head is open. */
-  private @Nullable EventIdentity floor;
+  /** The open chunk of {@code key}, or null while its head is open. */
+  private ChunkIndex.@Nullable Entry chunk;
 
   /** Events that do not precede this are skipped. */
   private @Nullable EventIdentity end;
@@ -40,7 +40,7 @@ final class KeyCursor implements EventRows {
   @Override
   public void seekToEnd() {
     end = null;
-    floor = null;
+    chunk = null;
     reader.open(includesRecord ? reader.length : 0);
   }
 
@@ -74,12 +74,12 @@ final class KeyCursor implements EventRows {
           end = null;
           return true;
         }
-      } else if (key == null || (floor != null && floor.compareTo(EventIdentity.MIN) == 0)) {
+      } else if (key == null
+          || hasLostChunk
+          || (chunk != null && chunk.followsFloor(EventIdentity.MIN))) {
         return false;
-      } else if (floor == null) {
-        loadChunk(key, end == null ? key.chunkIds.lastEntry() : key.chunkIds.floorEntry(end));
       } else {
-        loadChunk(key, key.chunkIds.lowerEntry(floor));
+        loadPreviousChunk(key);
       }
     }
   }
@@ -89,12 +89,14 @@ final class KeyCursor implements EventRows {
     return reader.event;
   }
 
-  private void loadChunk(LargeKey largeKey, Map.@Nullable Entry<EventIdentity, Long> chunk) {
-    if (chunk != null && largeKey.tryLoadChunk(chunk.getValue(), reader)) {
-      floor = chunk.getKey();
-    } else {
+  private void loadPreviousChunk(LargeKey largeKey) {
+    chunk =
+        chunk == null
+            ? index.findChunk(
+                largeKey.owner.chunks, largeKey.rootId, end == null ? EventIdentity.MAX : end)
+            : index.findPreviousChunk(largeKey.owner.chunks, largeKey.rootId, chunk);
+    if (chunk == null || !largeKey.tryLoadChunk(chunk.id(), reader)) {
       hasLostChunk = true;
-      floor = EventIdentity.MIN;
       reader.open(0);
     }
   }

@@ -9,15 +9,21 @@ import dev.genlock.core.row.LittleEndian;
  *
  * <pre>
  * byte  0, with which no chunk starts
- * long  the handle in the {@link LargeKeyIndex}
+ * int   the slot in the {@link LargeKeyIndex} that the key had when it was last resident
+ * int   the id of its {@link LargeKeySet}
+ * long  the root of its {@link ChunkIndex}
+ * long  the number of events in its sealed chunks
  * long  the version, which each change of the key's events increases
  * long  the {@link LargeKey#sealedVersion} that the head belongs to
  * long  a time after which only the head has events
  * </pre>
  */
 final class KeyReference {
-  private static final int HANDLE_OFFSET = 1;
-  private static final int VERSION_OFFSET = HANDLE_OFFSET + Long.BYTES;
+  private static final int SLOT_OFFSET = 1;
+  private static final int SET_OFFSET = SLOT_OFFSET + Integer.BYTES;
+  private static final int ROOT_OFFSET = SET_OFFSET + Integer.BYTES;
+  private static final int EVENT_COUNT_OFFSET = ROOT_OFFSET + Long.BYTES;
+  private static final int VERSION_OFFSET = EVENT_COUNT_OFFSET + Long.BYTES;
   private static final int SEALED_VERSION_OFFSET = VERSION_OFFSET + Long.BYTES;
   private static final int SEALED_TIME_OFFSET = SEALED_VERSION_OFFSET + Long.BYTES;
   static final int SIZE = SEALED_TIME_OFFSET + Long.BYTES;
@@ -31,7 +37,10 @@ final class KeyReference {
 
   static void write(byte[] record, LargeKey key) {
     record[0] = 0;
-    LittleEndian.putLong(record, HANDLE_OFFSET, key.handle);
+    setSlot(record, key.slot);
+    LittleEndian.putInt(record, SET_OFFSET, key.owner.id);
+    LittleEndian.putLong(record, ROOT_OFFSET, key.rootId);
+    LittleEndian.putLong(record, EVENT_COUNT_OFFSET, key.eventCount);
     LittleEndian.putLong(record, VERSION_OFFSET, key.sealedVersion);
     LittleEndian.putLong(record, SEALED_VERSION_OFFSET, key.sealedVersion);
     LittleEndian.putLong(record, SEALED_TIME_OFFSET, key.sealedMicros);
@@ -41,8 +50,29 @@ final class KeyReference {
     LittleEndian.putLong(record, VERSION_OFFSET, getVersion(record) + 1);
   }
 
-  static long getHandle(byte[] record) {
-    return LittleEndian.getLong(record, HANDLE_OFFSET);
+  /** Returns a temporary object for the key of {@code record}. */
+  static LargeKey read(byte[] record, LargeKeySet owner, byte[] entityKey) {
+    LargeKey key = new LargeKey(owner, entityKey, getRootId(record));
+    key.eventCount = LittleEndian.getLong(record, EVENT_COUNT_OFFSET);
+    key.sealedVersion = getSealedVersion(record);
+    key.sealedMicros = getSealedMicros(record);
+    return key;
+  }
+
+  static void setSlot(byte[] record, int slot) {
+    LittleEndian.putInt(record, SLOT_OFFSET, slot);
+  }
+
+  static int getSlot(byte[] record) {
+    return LittleEndian.getInt(record, SLOT_OFFSET);
+  }
+
+  static int getSetId(byte[] record) {
+    return LittleEndian.getInt(record, SET_OFFSET);
+  }
+
+  static long getRootId(byte[] record) {
+    return LittleEndian.getLong(record, ROOT_OFFSET);
   }
 
   static long getVersion(byte[] record) {

@@ -24,7 +24,7 @@ final class KeySummary {
   /** Set by reads, and cleared when the eviction passes it. */
   boolean wasRead = true;
 
-  /** Set by a read whose window needs discarded tiles, after the cluster time has stepped back. */
+  /** Set by a read that needs what the summary has discarded. */
   volatile boolean isOutdated;
 
   /** Set by reads. It includes the head, and has the version of a {@link KeyReference}. */

@@ -3,30 +3,31 @@ package dev.genlock.store.events;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.table.KeyPrefetcher;
-import dev.genlock.store.table.SourceTable;
 import dev.genlock.transform.ViewTransform;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An entity key whose events do not fit one chunk, with its sealed chunks and their summaries. Its
- * newest events are in its record; see {@link KeyReference}.
+ * newest events are in its record; see {@link KeyReference}. Unless it is {@linkplain LargeKeySet
+ * resident}, the object is a temporary copy of that record's fields.
  *
  * <p>The shard loop holds its write lock while it changes the sealed chunks. A read loop never
  * blocks it: it reads optimistically, and discards what it has read if it overlapped.
  */
 @SuppressWarnings("serial") // It is its own lock only to save a cache miss.
 final class LargeKey extends StampedLock {
+  static final int NO_SLOT = -1;
   private static final KeySummary[] NO_SUMMARIES = {};
 
+  final LargeKeySet owner;
   final byte[] entityKey;
-  final TableSummaries tableSummaries;
 
-  /** The id of each chunk by the least identity that it takes. The first is {@code MIN}. */
-  final ConcurrentSkipListMap<EventIdentity, Long> chunkIds = new ConcurrentSkipListMap<>();
+  /** The root of its {@link ChunkIndex}, whose last floor is {@code MIN}. No other key has it. */
+  final long rootId;
 
   /** Is replaced, never changed. */
   volatile KeySummary[] summaries = NO_SUMMARIES;
@@ -40,93 +41,100 @@ final class LargeKey extends StampedLock {
   /** No sealed event is newer. */
   long sealedMicros;
 
-  /** See {@link LargeKeyIndex}. */
-  long handle;
+  /** Its position in the {@link LargeKeyIndex} while it is resident. */
+  volatile int slot = NO_SLOT;
 
-  /** Read loops count here without synchronization, because a lost count only delays a summary. */
-  int scanCount;
+  /** The chunk that takes most events, or null to look it up. */
+  private ChunkIndex.@Nullable Entry newestChunk;
 
-  private final SourceTable entityKeys;
-  private final SourceTable chunks;
-
-  /** The last entry of {@link #chunkIds}, which takes most events, or null to look it up. */
-  private @Nullable Chunk newestChunk;
-
-  /** {@code floor} is the least identity that the chunk takes. */
-  record Chunk(EventIdentity floor, long floorMicros, long id) {
-    boolean followsFloor(EventIdentity identity) {
-      return identity.timeMicros > floorMicros || identity.compareTo(floor) >= 0;
-    }
+  LargeKey(LargeKeySet owner, byte[] entityKey, long rootId) {
+    this.owner = owner;
+    this.entityKey = entityKey;
+    this.rootId = rootId;
   }
 
-  LargeKey(
-      byte[] entityKey, SourceTable entityKeys, SourceTable chunks, TableSummaries tableSummaries) {
-    this.entityKey = entityKey;
-    this.entityKeys = entityKeys;
-    this.chunks = chunks;
-    this.tableSummaries = tableSummaries;
+  boolean isResident() {
+    return slot != NO_SLOT;
   }
 
   /** Returns the chunk that takes {@code identity}. */
-  Chunk getChunk(EventIdentity identity) {
+  ChunkIndex.Entry getChunk(EventIdentity identity) {
     if (newestChunk == null) {
-      newestChunk = toChunk(chunkIds.lastEntry());
+      newestChunk = Objects.requireNonNull(findChunk(EventIdentity.MAX));
     }
     return newestChunk.followsFloor(identity)
         ? newestChunk
-        : toChunk(chunkIds.floorEntry(identity));
+        : Objects.requireNonNull(findChunk(identity));
   }
 
-  private static Chunk toChunk(Map.Entry<EventIdentity, Long> entry) {
-    return new Chunk(entry.getKey(), entry.getKey().timeMicros, entry.getValue());
+  /** Returns all chunks from the newest to the oldest. */
+  List<ChunkIndex.Entry> listChunks() {
+    List<ChunkIndex.Entry> entries = new ArrayList<>();
+    for (ChunkIndex.Entry chunk = findChunk(EventIdentity.MAX);
+        chunk != null;
+        chunk = owner.chunkIndex.findPreviousChunk(owner.chunks, rootId, chunk)) {
+      entries.add(chunk);
+    }
+    return entries;
   }
 
   void prefetchNewestChunk(KeyPrefetcher prefetcher) {
     if (newestChunk != null) {
-      prefetcher.addKey(chunks, KeyHash.computeInt64(newestChunk.id));
+      prefetcher.addKey(owner.chunks, KeyHash.computeInt64(newestChunk.id()));
     }
   }
 
-  void addChunk(EventIdentity floor, long chunkId) {
-    chunkIds.put(floor, chunkId);
+  /** Returns the id of a new chunk, whose least identity is {@code floor}. */
+  long addChunk(EventIdentity floor) {
+    long chunkId = owner.chunkIndex.createId();
+    owner.chunkIndex.putChunk(owner.chunks, rootId, floor, chunkId);
     if (newestChunk != null && newestChunk.followsFloor(floor)) {
-      newestChunk = new Chunk(floor, floor.timeMicros, chunkId);
+      newestChunk = new ChunkIndex.Entry(floor, chunkId);
     }
+    return chunkId;
   }
 
-  /** Opens the key's current record, or returns false if it no longer refers to this object. */
+  /** Opens the key's current record, or returns false if it no longer refers to these chunks. */
   boolean tryLoadRecord(ChunkReader reader) {
     int length = entityKey.length;
-    reader.tryLoad(entityKeys, KeyHash.compute(entityKey, 0, length), entityKey, 0, length);
-    return reader.isHead() && KeyReference.getHandle(reader.chunk) == handle;
+    reader.tryLoad(owner.entityKeys, KeyHash.compute(entityKey, 0, length), entityKey, 0, length);
+    return reader.isHead() && KeyReference.getRootId(reader.chunk) == rootId;
   }
 
   /** Opens a chunk, or returns false if a concurrent change has removed it. */
   boolean tryLoadChunk(long chunkId, ChunkReader reader) {
     byte[] key = KeyCodec.encodeInt64(chunkId);
-    return reader.tryLoad(chunks, KeyHash.computeInt64(chunkId), key, 0, key.length);
+    return reader.tryLoad(owner.chunks, KeyHash.computeInt64(chunkId), key, 0, key.length);
   }
 
   void saveChunk(long chunkId, ChunkWriter writer) {
     byte[] key = KeyCodec.encodeInt64(chunkId);
-    chunks.put(
+    owner.chunks.put(
         KeyHash.computeInt64(chunkId), key, 0, key.length, writer.finishChunk(), 0, writer.length);
   }
 
   void removeChunks() {
-    while (!chunkIds.isEmpty()) {
-      removeChunk(chunkIds.lastKey());
-    }
+    listChunks().forEach(chunk -> removeChunk(chunk.floor(), chunk.id()));
   }
 
   /** Removes the chunk whose least identity is {@code floor}. A neighbor takes its range. */
-  void removeChunk(EventIdentity floor) {
-    long chunkId = Objects.requireNonNull(chunkIds.remove(floor));
+  void removeChunk(EventIdentity floor, long chunkId) {
     newestChunk = null;
-    chunks.remove(KeyHash.computeInt64(chunkId), KeyCodec.encodeInt64(chunkId), 0, Long.BYTES);
-    if (floor.compareTo(EventIdentity.MIN) == 0 && !chunkIds.isEmpty()) {
-      chunkIds.put(EventIdentity.MIN, chunkIds.pollFirstEntry().getValue());
+    owner.chunkIndex.removeChunk(owner.chunks, rootId, floor);
+    owner.chunks.remove(
+        KeyHash.computeInt64(chunkId), KeyCodec.encodeInt64(chunkId), 0, Long.BYTES);
+    ChunkIndex.Entry oldest =
+        floor.compareTo(EventIdentity.MIN) == 0
+            ? owner.chunkIndex.findOldestChunk(owner.chunks, rootId)
+            : null;
+    if (oldest != null) {
+      owner.chunkIndex.putChunk(owner.chunks, rootId, EventIdentity.MIN, oldest.id());
+      owner.chunkIndex.removeChunk(owner.chunks, rootId, oldest.floor());
     }
+  }
+
+  private ChunkIndex.@Nullable Entry findChunk(EventIdentity identity) {
+    return owner.chunkIndex.findChunk(owner.chunks, rootId, identity);
   }
 
   @SuppressWarnings("ReferenceEquality") // A node compiles each view once.

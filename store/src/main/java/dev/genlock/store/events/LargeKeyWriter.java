@@ -8,7 +8,6 @@ final class LargeKeyWriter {
   private final ChunkReader reader = new ChunkReader();
   private final ChunkWriter writer;
   private final List<StoredEvent> decodedEvents = new ArrayList<>();
-  private long lastChunkId;
 
   LargeKeyWriter(ChunkWriter writer) {
     this.writer = writer;
@@ -17,14 +16,13 @@ final class LargeKeyWriter {
   /** Gives the new {@code key} the events in the writer. */
   void createChunks(LargeKey key) {
     key.eventCount = writer.eventCount;
-    key.addChunk(EventIdentity.MIN, ++lastChunkId);
-    saveChunk(key, EventIdentity.MIN, lastChunkId);
+    saveChunk(key, EventIdentity.MIN, key.addChunk(EventIdentity.MIN));
   }
 
   /** Applies {@code changes}, which descend strictly by identity. */
   void changeChunks(LargeKey key, List<EventChange> changes, ChunkWriter.ChangeListener listener) {
     for (int start = 0, end = 0; start < changes.size(); start = end) {
-      LargeKey.Chunk chunk = key.getChunk(changes.get(end++).identity);
+      ChunkIndex.Entry chunk = key.getChunk(changes.get(end++).identity);
       while (end < changes.size() && chunk.followsFloor(changes.get(end).identity)) {
         end++;
       }
@@ -49,15 +47,14 @@ final class LargeKeyWriter {
       decodedEvents.get(index).copyFrom(reader.event);
     }
     StoredEvent oldestEvent = decodedEvents.get(eventCount - 1);
-    LargeKey.Chunk newest = key.getChunk(EventIdentity.MAX);
+    ChunkIndex.Entry newest = key.getChunk(EventIdentity.MAX);
     key.tryLoadChunk(newest.id(), reader);
     if (eventCount + reader.getEventCount() <= ChunkReader.MAX_EVENT_COUNT
         && writer.length + reader.length <= ChunkWriter.MAX_CHUNK_BYTES) {
       writer.appendChunk(oldestEvent, reader);
       key.saveChunk(newest.id(), writer);
     } else {
-      key.addChunk(oldestEvent.copyIdentity(), ++lastChunkId);
-      key.saveChunk(lastChunkId, writer);
+      key.saveChunk(key.addChunk(oldestEvent.copyIdentity()), writer);
     }
     key.eventCount += eventCount;
     return decodedEvents.subList(0, eventCount);
@@ -71,7 +68,7 @@ final class LargeKeyWriter {
   /** Saves the events in {@code writer} as the chunk at {@code floor}, or as several. */
   private void saveChunk(LargeKey key, EventIdentity floor, long chunkId) {
     if (writer.eventCount == 0) {
-      key.removeChunk(floor);
+      key.removeChunk(floor, chunkId);
       return;
     } else if (writer.eventCount > 1 && !writer.fitsChunk()) {
       saveNewerChunks(key, floor);
@@ -89,7 +86,7 @@ final class LargeKeyWriter {
             ChunkReader.MAX_EVENT_COUNT);
     // Events that arrive in either order of time leave full chunks behind.
     int newestCount;
-    if (writer.areChangesNewest && key.chunkIds.higherKey(floor) == null) {
+    if (writer.areChangesNewest && key.getChunk(EventIdentity.MAX).followsFloor(floor)) {
       newestCount = (eventCount - 1) % capacity + 1;
     } else if (writer.areChangesOldest && floor.compareTo(EventIdentity.MIN) == 0) {
       newestCount = capacity;
@@ -104,8 +101,7 @@ final class LargeKeyWriter {
       if (writer.eventCount == maxCount
           || (writer.eventCount > 0
               && Math.max(writer.length, event.getRowLength()) > ChunkWriter.MAX_CHUNK_BYTES)) {
-        key.addChunk(writer.copyLastIdentity(), ++lastChunkId);
-        key.saveChunk(lastChunkId, writer);
+        key.saveChunk(key.addChunk(writer.copyLastIdentity()), writer);
         writer.begin();
         maxCount = capacity;
       }
@@ -120,8 +116,8 @@ final class LargeKeyWriter {
       return false;
     }
     writer.begin();
-    for (long chunkId : key.chunkIds.descendingMap().values()) {
-      key.tryLoadChunk(chunkId, reader);
+    for (ChunkIndex.Entry chunk : key.listChunks()) {
+      key.tryLoadChunk(chunk.id(), reader);
       while (reader.readEvent()) {
         writer.appendEvent(reader.event);
         if (writer.length > ChunkWriter.MAX_CHUNK_BYTES / 2) {

@@ -21,14 +21,15 @@ public final class SummaryMaintainer {
 
   private static final int MAX_EVICTION_COUNT_PER_TICK = 4096;
 
-  /** Beyond this part of all summaries, even those that reads depend on are evicted. */
-  private static final double MAX_EXCESS_FRACTION = 1 / 3.0;
+  /** No summary may take the total beyond this multiple of the limit. */
+  private static final double HARD_LIMIT_FACTOR = 1.5;
 
   /** A read takes its time before it reads a summary, and from a slightly different lease. */
   private static final long READ_TIME_MARGIN_MICROS = 2_000_000;
 
   private final Executor sliceExecutor;
   private final long limitBytes;
+  private final SummaryBudget budget;
   private final ArrayDeque<TableSummaries> tables = new ArrayDeque<>();
   private Map<ViewTransform, SummaryWriter> writers = new LinkedHashMap<>();
   private boolean isSliceScheduled;
@@ -36,11 +37,12 @@ public final class SummaryMaintainer {
 
   /**
    * @param sliceExecutor runs the next slice on the loop, after a pause for other work
-   * @param limitBytes bounds the size of all summaries on the Java heap
+   * @param limitBytes the heap of all summaries beyond which unread ones are evicted
    */
   public SummaryMaintainer(Executor sliceExecutor, long limitBytes) {
     this.sliceExecutor = sliceExecutor;
     this.limitBytes = limitBytes;
+    budget = new SummaryBudget((long) (HARD_LIMIT_FACTOR * (double) limitBytes));
   }
 
   /**
@@ -63,17 +65,19 @@ public final class SummaryMaintainer {
             writers.put(view, writer);
             tableWriters.put(view, writer);
           }
-          table.summaries.update(tableWriters, clusterTimeMicros - READ_TIME_MARGIN_MICROS);
+          table.summaries.update(tableWriters, clusterTimeMicros - READ_TIME_MARGIN_MICROS, budget);
           tables.add(table.summaries);
         });
     byteCount = tables.stream().mapToLong(TableSummaries::getByteCount).sum();
-    if (byteCount > limitBytes) {
-      double excessFraction = (double) (byteCount - limitBytes) / (double) byteCount;
+    // A denied summary makes room for its next attempt, even among the keys that need theirs.
+    long deniedBytes = budget.reset(byteCount);
+    if (byteCount > 0 && byteCount + deniedBytes > limitBytes) {
+      double excessFraction = (double) (byteCount + deniedBytes - limitBytes) / (double) byteCount;
       for (TableSummaries table : tables) {
         table.evictSummaries(
             (long) Math.ceil(excessFraction * (double) table.getByteCount()),
             Math.ceilDiv(MAX_EVICTION_COUNT_PER_TICK, tables.size()),
-            excessFraction > MAX_EXCESS_FRACTION);
+            deniedBytes > 0);
       }
     }
     if (!isSliceScheduled) {

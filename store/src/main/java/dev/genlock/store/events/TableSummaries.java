@@ -8,15 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The summaries of one table, which are a cache: a key gets one when reads have scanned it
- * repeatedly, or at once if it is too large to scan. The shard loop calls all methods but {@link
- * #requestSummary}.
+ * repeatedly, or at once if it is too large to scan. Only the shard loop calls it.
  */
 final class TableSummaries {
   /** A key with this many events is summarized before any read, which could not scan it soon. */
@@ -25,9 +22,18 @@ final class TableSummaries {
   /** The events that a repair visits before it yields. */
   private static final int REPAIR_SLICE_EVENT_COUNT = 2048;
 
-  private record Request(LargeKey key, ViewTransform view) {}
+  /** The heap of a resident key, a {@link KeySummary} and its cached row. */
+  private static final int SUMMARY_OVERHEAD_BYTES = 512;
 
-  private final LinkedHashSet<LargeKey> keys = new LinkedHashSet<>();
+  /**
+   * A summary may copy a value, so an update counts once more for each this many bytes of a row.
+   */
+  private static final int ROW_BYTES_PER_UPDATE = 256;
+
+  private final LargeKeySet keys;
+
+  /** The keys that may no longer need to be resident. */
+  private final LinkedHashSet<LargeKey> releasableKeys = new LinkedHashSet<>();
 
   /** In the order in which the eviction visits them. */
   private final LinkedHashSet<KeySummary> summaries = new LinkedHashSet<>();
@@ -35,18 +41,19 @@ final class TableSummaries {
   /** The summaries that are being built or repaired. */
   private final LinkedHashSet<KeySummary> unfinished = new LinkedHashSet<>();
 
-  private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
   private final Consumer<LargeKey> sealHead;
   private final List<EventChange> insertions = new ArrayList<>();
   private final StoredEvent insertedEvent = new StoredEvent();
   private final KeyCursor cursor = new KeyCursor();
   private Map<ViewTransform, SummaryWriter> writers = new LinkedHashMap<>();
   private long minReadMicros = Long.MIN_VALUE / 2;
+  private SummaryBudget budget = new SummaryBudget(0);
   private long byteCount;
   private boolean allowsHeads = true;
 
   /** {@code sealHead} moves the events of a key's head to its sealed chunks. */
-  TableSummaries(Consumer<LargeKey> sealHead) {
+  TableSummaries(LargeKeySet keys, Consumer<LargeKey> sealHead) {
+    this.keys = keys;
     this.sealHead = sealHead;
   }
 
@@ -55,17 +62,8 @@ final class TableSummaries {
     return allowsHeads;
   }
 
-  void addKey(LargeKey key) {
-    keys.add(key);
-  }
-
-  void removeKey(LargeKey key) {
-    keys.remove(key);
+  void removeSummaries(LargeKey key) {
     Arrays.stream(key.summaries).forEach(this::removeSummary);
-  }
-
-  List<LargeKey> listKeys() {
-    return List.copyOf(keys);
   }
 
   long getByteCount() {
@@ -83,17 +81,16 @@ final class TableSummaries {
                     && summary.view == view);
   }
 
-  /** Asks for a summary that the key lacks or that is outdated. Thread-safe. */
-  void requestSummary(LargeKey key, ViewTransform view) {
-    requests.add(new Request(key, view));
-  }
-
   /**
    * Follows the complete views of the table, and starts the summaries that reads have asked for.
    *
    * @param newMinReadMicros the earliest time at which a read may still be made
    */
-  void update(Map<ViewTransform, SummaryWriter> newWriters, long newMinReadMicros) {
+  void update(
+      Map<ViewTransform, SummaryWriter> newWriters,
+      long newMinReadMicros,
+      SummaryBudget newBudget) {
+    budget = newBudget;
     minReadMicros = newMinReadMicros;
     if (!writers.equals(newWriters)) {
       Map<ViewTransform, SummaryWriter> oldWriters = writers;
@@ -105,15 +102,23 @@ final class TableSummaries {
           .forEach(this::removeSummary);
       for (ViewTransform view : writers.keySet()) {
         if (!oldWriters.containsKey(view)) {
-          keys.stream()
+          keys.getResidentKeys().stream()
               .filter(key -> key.eventCount >= EAGER_EVENT_COUNT)
               .forEach(key -> startSummary(key, view));
         }
       }
     }
-    for (Request request = requests.poll(); request != null; request = requests.poll()) {
-      if (keys.contains(request.key)) {
-        startSummary(request.key, request.view);
+    for (LargeKeySet.SummaryRequest request; (request = keys.pollRequest()) != null; ) {
+      LargeKey key = keys.tryRetainCurrent(request.key());
+      if (key != null) {
+        startSummary(key, request.view());
+        releasableKeys.add(key);
+      }
+    }
+    while (!releasableKeys.isEmpty()) {
+      LargeKey key = releasableKeys.removeFirst();
+      if (key.summaries.length == 0 && key.eventCount < EAGER_EVENT_COUNT) {
+        keys.releaseKey(key);
       }
     }
   }
@@ -188,6 +193,8 @@ final class TableSummaries {
   void handleGrowth(LargeKey key, long oldEventCount) {
     if (oldEventCount < EAGER_EVENT_COUNT && key.eventCount >= EAGER_EVENT_COUNT) {
       writers.keySet().forEach(view -> startSummary(key, view));
+    } else if (oldEventCount >= EAGER_EVENT_COUNT && key.eventCount < EAGER_EVENT_COUNT) {
+      releasableKeys.add(key);
     }
   }
 
@@ -210,10 +217,10 @@ final class TableSummaries {
         remainingCount = buildSlice(summary, remainingCount);
       }
       if (summaries.contains(summary)) {
-        updateByteCount(summary);
         if (!summary.isBuilt || summary.summary.needsRepair()) {
           unfinished.add(summary);
         }
+        updateByteCount(summary);
       }
     }
     return remainingCount;
@@ -268,7 +275,9 @@ final class TableSummaries {
             .toArray(KeySummary[]::new);
     summaries.remove(summary);
     unfinished.remove(summary);
+    releasableKeys.add(summary.key);
     byteCount -= summary.byteCount;
+    budget.recordSize(summary.byteCount, 0);
   }
 
   /** Returns the unused part of {@code maxUpdateCount}. */
@@ -285,7 +294,8 @@ final class TableSummaries {
         removeSummary(summary);
         return remainingCount;
       }
-      remainingCount -= writer.getAccumulatorCount();
+      remainingCount -=
+          writer.getAccumulatorCount() * (1 + event.getRowLength() / ROW_BYTES_PER_UPDATE);
       if (remainingCount <= 0) {
         writer.flushInsertions(summary.summary);
         summary.start = event.copyIdentity();
@@ -303,9 +313,14 @@ final class TableSummaries {
     return summary.writer.repair(summary.summary, cursor, REPAIR_SLICE_EVENT_COUNT);
   }
 
+  /** Removes a summary that has grown beyond the budget, however much it is read. */
   private void updateByteCount(KeySummary summary) {
-    long newByteCount = summary.summary.estimateByteCount();
+    long newByteCount = SUMMARY_OVERHEAD_BYTES + summary.summary.estimateByteCount();
+    boolean isAllowed = budget.recordSize(summary.byteCount, newByteCount);
     byteCount += newByteCount - summary.byteCount;
     summary.byteCount = newByteCount;
+    if (!isAllowed) {
+      removeSummary(summary);
+    }
   }
 }

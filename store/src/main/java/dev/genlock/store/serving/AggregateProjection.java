@@ -65,7 +65,7 @@ final class AggregateProjection {
   }
 
   /** Returns the reader that holds the lookup's row, or null if the read must be retried. */
-  @Nullable ViewReader readRow(byte[] request, int lookup, int recordLength) {
+  @Nullable ViewReader readRow(byte[] request, int lookup, int keyOffset, int keyLength) {
     Lease batchLease = Objects.requireNonNull(lease);
     if (readMicros == NO_TIME) {
       readMicros = batchLease.getClusterTimeMicros(loop.getNanoTime());
@@ -87,7 +87,10 @@ final class AggregateProjection {
             selection,
             planner.lookups,
             lookup,
-            recordLength,
+            planner.lookups.findRow(lookup, request, keyOffset, keyLength),
+            request,
+            keyOffset,
+            keyLength,
             shard.getLargeKeys(),
             watermark,
             readMicros);

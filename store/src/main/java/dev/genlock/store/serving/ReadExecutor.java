@@ -15,6 +15,7 @@ import dev.genlock.store.table.TableFactory;
 import dev.genlock.transform.ViewProjector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers read requests on one loop, without locks or allocation.
@@ -223,8 +224,7 @@ final class ReadExecutor {
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
     ViewProjector projector = planner.getProjector(lookup);
     if (projector.hasAggregates()) {
-      int recordLength = planner.lookups.findRow(lookup, buffer, keyOffset, keyLength);
-      return copyAggregates(buffer, lookup, recordLength, outputOffset);
+      return copyAggregates(aggregates.readRow(buffer, lookup, keyOffset, keyLength), outputOffset);
     }
     int rowLength = projection.loadRow(lookup, buffer, keyOffset, keyLength);
     if (rowLength < 0) {
@@ -239,8 +239,7 @@ final class ReadExecutor {
     }
   }
 
-  private int copyAggregates(byte[] buffer, int lookup, int recordLength, int outputOffset) {
-    ViewReader reader = aggregates.readRow(buffer, lookup, recordLength);
+  private int copyAggregates(@Nullable ViewReader reader, int outputOffset) {
     if (reader == null) {
       return ViewProjector.UNREADABLE_ROW;
     }

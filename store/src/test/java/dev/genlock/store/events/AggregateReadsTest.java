@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.aggregate.ViewAggregator;
 import dev.genlock.aggregate.ViewReader;
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.DefinitionLookup;
 import dev.genlock.core.definition.DefinitionParser;
 import dev.genlock.core.definition.ViewDefinition;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class AggregateReadsTest {
@@ -207,11 +209,14 @@ class AggregateReadsTest {
     assertThat(readValue(0, 0)).isEqualTo(71L);
   }
 
-  @Test
-  void headThatIsSealedBetweenTheLookupAndTheReadCountsOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headThatIsSealedBetweenTheLookupAndTheReadCountsOnce(boolean hasSummary) {
     maintainView(TOTALS);
     putOrderedEvents(0, 70);
-    summarizeKey(0);
+    if (hasSummary) {
+      summarizeKey(0);
+    }
     putOrderedEvents(70, 71);
     TableFactory.Reader memoryReader = memory.registerReader();
     memoryReader.enter();
@@ -315,6 +320,73 @@ class AggregateReadsTest {
   }
 
   @Test
+  void largeKeyIsOnTheHeapOnlyWhileItHasASummary() {
+    for (int id = 0; id < 1000; id++) {
+      putEvent(0, nowMicros, id, 1.0, "t");
+    }
+    assertThat(largeKeys.findResidentKey(loadRecord(0).chunk)).isNull();
+    summarizeKey(0);
+    assertThat(largeKeys.findResidentKey(loadRecord(0).chunk)).isNotNull();
+
+    maintainer = new SummaryMaintainer(slices::add, 0);
+    for (int tick = 0; tick < 3; tick++) {
+      updateSummaries();
+    }
+    putEvent(0, nowMicros, -1, 1.0, "t");
+
+    assertThat(largeKeys.findResidentKey(loadRecord(0).chunk)).isNull();
+    assertThat(readValue(0, 0)).isEqualTo(1001L);
+  }
+
+  @Test
+  void summariesThatAreReadAtEveryTickStayWithinTheHardLimit() {
+    for (int id = 0; id < 4000; id++) {
+      putEvent(id % 20, nowMicros, id, 1.0, "t" + id);
+    }
+    summarizeKey(0);
+    long limitBytes = 4 * findSummary(0).byteCount;
+    maintainer = new SummaryMaintainer(slices::add, limitBytes);
+
+    for (int tick = 0; tick < 10; tick++) {
+      for (int key = 0; key < 20; key++) {
+        assertThat(readValue(key, 0)).isEqualTo(200L);
+      }
+      updateSummaries();
+      runSlices(Integer.MAX_VALUE);
+      assertThat(table.summaries.getByteCount()).isLessThanOrEqualTo(limitBytes * 3 / 2);
+    }
+  }
+
+  @Test
+  void stepWithTooManyValuesTakesBoundedHeapAndIsExactAgainAfterRetractions() {
+    int maxCount = AggregateFunction.MAX_TILE_VALUE_COUNT;
+    int distinctColumn = 11;
+    for (int id = 0; id < 2 * maxCount; id++) {
+      putEvent(0, nowMicros, id, 1.0, "t" + id);
+    }
+    summarizeKey(0);
+    KeySummary summary = findSummary(0);
+    long byteCount = summary.byteCount;
+    for (int id = 2 * maxCount; id < 5 * maxCount; id++) {
+      putEvent(0, nowMicros, id, 1.0, "t" + id);
+    }
+    assertThat(summary.byteCount).isLessThan(byteCount * 3 / 2);
+
+    for (int id = 0; id < 4 * maxCount; id++) {
+      if (id % 256 == 0) {
+        finishRepairs();
+        summarizeKey(0);
+        assertThat(getLayout().getStatus(readRow(reads, 0), 0, distinctColumn))
+            .isEqualTo(FeatureStatus.TRANSFORM_ERROR);
+      }
+      putEvent(0, nowMicros, id, null, "t");
+    }
+    finishRepairs();
+    summarizeKey(0);
+    assertThat(readValue(0, distinctColumn)).isEqualTo((long) maxCount);
+  }
+
+  @Test
   void onlyWindowsThatStartBeforeTheCompleteTimeAreIncomplete() {
     completeSinceMicros = nowMicros - 60 * SECOND;
     byte[] row = readRow(reads, 5);
@@ -326,12 +398,15 @@ class AggregateReadsTest {
     assertThat(readValue(5, 9)).isEqualTo(List.of());
   }
 
-  @Test
-  void concurrentReadNeverSeesHalfOfACorrection() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentReadNeverSeesHalfOfACorrection(boolean hasSummary) {
     for (int id = 0; id < 200; id++) {
       putEvent(0, nowMicros, id, 1.0, "t");
     }
-    summarizeKey(0);
+    if (hasSummary) {
+      summarizeKey(0);
+    }
     List<byte[]> validRows = new ArrayList<>();
     for (double amount : new double[] {20, 30}) {
       putEvent(0, nowMicros, 7, amount, "t");
@@ -423,6 +498,11 @@ class AggregateReadsTest {
     }
   }
 
+  private void finishRepairs() {
+    updateSummaries();
+    runSlices(Integer.MAX_VALUE);
+  }
+
   private void summarizeKey(long key) {
     for (int count = 0; count < 10; count++) {
       readRow(reads, key);
@@ -434,7 +514,9 @@ class AggregateReadsTest {
 
   private KeySummary findSummary(long key) {
     ChunkReader record = loadRecord(key);
-    return record.isHead() ? table.getLargeKey(record).findSummary(selection.transform()) : null;
+    return record.isHead()
+        ? table.getLargeKey(record, KeyCodec.encodeInt64(key)).findSummary(selection.transform())
+        : null;
   }
 
   private boolean hasBuiltSummary(long key) {
@@ -457,14 +539,27 @@ class AggregateReadsTest {
     afterLookup.run();
     Watermark watermark = new Watermark(1, completeSinceMicros, watermarkMicros);
     ViewReader reader =
-        loopReads.readRow(selection, lookups, 0, length, largeKeys, watermark, nowMicros);
+        loopReads.readRow(
+            selection,
+            lookups,
+            0,
+            length,
+            KeyCodec.encodeInt64(key),
+            0,
+            Long.BYTES,
+            largeKeys,
+            watermark,
+            nowMicros);
     return reader == null ? null : Arrays.copyOf(reader.getRow(), reader.getRowLength());
   }
 
   private byte[] scanRow(long key) {
     KeyCursor cursor = new KeyCursor();
     table.loadRecord(KeyCodec.encodeInt64(key), 0, Long.BYTES, cursor.reader);
-    cursor.selectRecord(cursor.reader.isHead() ? table.getLargeKey(cursor.reader) : null);
+    cursor.selectRecord(
+        cursor.reader.isHead()
+            ? table.getLargeKey(cursor.reader, KeyCodec.encodeInt64(key))
+            : null);
     cursor.seekToEnd();
     ViewReader reader =
         new ViewReader(new ViewAggregator(selection.transform()), selection.features());

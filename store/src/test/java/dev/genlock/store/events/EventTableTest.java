@@ -49,7 +49,7 @@ class EventTableTest {
         changeRandomRow(phase % 2 == 0 ? 20 : 95);
       }
       assertThat(scanRows(1 + random.nextInt(4000), () -> {})).isEqualTo(expectedRows);
-      assertThat(table.getRowCount()).isEqualTo(expectedRows.size());
+      assertSizes();
     }
     usedKeys.forEach(this::removeRow);
 
@@ -98,12 +98,31 @@ class EventTableTest {
       Arrays.fill(block.getBuffer(), (byte) 0);
 
       assertThat(scanRows(4000, () -> {}).equals(expectedRows)).isTrue();
-      assertThat(table.getRowCount()).isEqualTo(expectedRows.size());
+      assertSizes();
     }
     for (byte[] key : usedKeys) {
       assertThat(table.contains(0, key, 0, key.length))
           .isEqualTo(expectedRows.containsKey(ByteBuffer.wrap(key)));
     }
+  }
+
+  /** Each row fills a chunk, so that the key's index gets three levels. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1})
+  void keyWithManyChunksGrowsAndShrinksInAnyOrder(int direction) {
+    for (long id = 0; id < 1500; id++) {
+      usedKeys.add(
+          EventKey.encode(new byte[0], direction == 0 ? random.nextInt(300) : direction * id, id));
+      putRow(usedKeys.getLast(), 5000);
+    }
+    for (int index = 0; index < usedKeys.size(); index++) {
+      if (index % 500 == 0) {
+        assertThat(scanRows(20_000, () -> {}).equals(expectedRows)).isTrue();
+      }
+      removeRow(usedKeys.get(index));
+    }
+
+    assertThat(table.getByteCount()).isZero();
   }
 
   @Test
@@ -129,6 +148,19 @@ class EventTableTest {
     }
 
     assertThat(scanRows(1000, () -> {}).equals(expectedRows)).isTrue();
+  }
+
+  private void assertSizes() {
+    assertThat(table.getRowCount()).isEqualTo(expectedRows.size());
+    assertThat(table.getEncodedByteCount())
+        .isEqualTo(
+            expectedRows.entrySet().stream()
+                .mapToLong(
+                    row ->
+                        RowBlockWriter.ENTRY_HEADER_SIZE
+                            + row.getKey().remaining()
+                            + row.getValue().remaining())
+                .sum());
   }
 
   private void changeRandomRow(int removalPercent) {
