@@ -29,7 +29,7 @@ MUTATIONS = [
     ),
     Mutation(
         "purge-archives",
-        [("RowArchive", "purgedRemovalCount < minRemovalCount", "false")],
+        [("RowArchive", "purgedRemovalCount < point.removalCount", "false")],
         "store",
         "PurgerTest",
     ),
