@@ -148,6 +148,7 @@ public final class RouteTable {
    * Completes {@code result} with a current state that the metadata node has given after this call.
    * The caller must fail {@code result} at its deadline.
    */
+  @SuppressWarnings("ReferenceEquality") // A waiter is identified by its future.
   public void lookUpState(RouteKey key, CompletableFuture<RouteState> result) {
     RouteEntry entry = acquire(key);
     requestState(entry, context.getRequiredEpoch(), result);
@@ -156,7 +157,7 @@ public final class RouteTable {
             (state, error) ->
                 context.loop.execute(
                     () -> {
-                      waiters.removeIf(waiter -> result.equals(waiter.lookup));
+                      waiters.removeIf(waiter -> waiter.lookup == result);
                       release(entry);
                     }));
   }

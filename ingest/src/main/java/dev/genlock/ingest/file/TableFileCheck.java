@@ -22,7 +22,7 @@ public final class TableFileCheck {
   /** A column that is read. A file stores it under its field id or one of its names. */
   public record ReadColumn(Collection<String> names, @Nullable Integer fieldId) {
     private boolean matchesColumn(ParquetFooter.Column stored) {
-      return fieldId != null && stored.fieldId() != null
+      return (fieldId != null && stored.fieldId() != null)
           ? fieldId.equals(stored.fieldId())
           : names.stream().anyMatch(stored.name()::equalsIgnoreCase);
     }
