@@ -45,14 +45,12 @@ public record ViewDeclaration(
     }
     List<List<String>> groupings =
         events.groupings().stream().map(Grouping::listEntityNames).toList();
-    for (int index = 0; groupBy != null && index < groupings.size(); index++) {
-      if (groupings.get(index).size() == groupBy.size()
-          && groupBy.containsAll(groupings.get(index))) {
-        return resolvedSource.getGrouping(index);
-      }
+    if (groupBy != null && groupings.contains(groupBy)) {
+      return resolvedSource.getGrouping(groupings.indexOf(groupBy));
     }
+    // Explicit key fields are bound by position, so another order would swap them.
     throw invalidArgument(
-        "group_by of view %s is %s; expected one of the groupings of source %s: %s"
+        "group_by of view %s is %s; expected one of the groupings of source %s: %s, with its entities in that order"
             .formatted(
                 name, groupBy == null ? "missing" : formatValue(groupBy), source, groupings));
   }

@@ -64,6 +64,16 @@ class EventSourceTest {
   }
 
   @Test
+  void refusesAGroupByInAnotherOrderThanItsGrouping() {
+    String text = TEXT.replace("entities: [zone]", "entities: [customer, zone]");
+
+    assertThatThrownBy(() -> parseView(text.replace("by: [zone]", "by: [zone, customer]")))
+        .hasMessageContainingAll("[customer, zone]", "in that order");
+    assertThat(parseView(text.replace("by: [zone]", "by: [customer, zone]")).source().name())
+        .isEqualTo("orders.customer.zone");
+  }
+
+  @Test
   void keepsAViewThroughJson() {
     ViewDefinition view = parseView(TEXT);
     String json = JsonCodec.getMapper().writeValueAsString(view);
