@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record WritePart(int keyspaceId, byte[] block, WriteMode mode) {
   /**
-   * Completes {@code result} once all {@code partResults} are done, with the first of them if none
-   * has failed.
+   * Completes {@code result} once all {@code partResults} are done, with their combined counts if
+   * none has failed.
    */
   static void completeAfter(
       List<CompletableFuture<WriteResult>> partResults, CompletableFuture<WriteResult> result) {
@@ -20,11 +20,28 @@ public record WritePart(int keyspaceId, byte[] block, WriteMode mode) {
             .whenComplete(
                 (none, anyError) -> {
                   if (anyError == null) {
-                    result.complete(partResults.get(0).join());
+                    result.complete(
+                        combineResults(partResults.stream().map(CompletableFuture::join).toList()));
                   } else {
                     result.completeExceptionally(selectError(partResults));
                   }
                 });
+  }
+
+  /**
+   * Returns the result of the first grouping, without the superseded events that another one must
+   * serve, as it does if its retention is longer. A grouping has no copy of an event with a null
+   * key.
+   */
+  private static WriteResult combineResults(List<WriteResult> results) {
+    WriteResult first = results.get(0);
+    long maxServedCount =
+        results.stream()
+            .mapToLong(part -> part.rowCount() - part.supersededRowCount())
+            .max()
+            .orElseThrow();
+    long supersededCount = Math.max(0, first.rowCount() - maxServedCount);
+    return new WriteResult(first.rowCount(), supersededCount, first.tiedRowCount());
   }
 
   /** UNAVAILABLE states that no row was sent, so it holds only if it does for every part. */

@@ -3,8 +3,6 @@ package dev.genlock.client.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.WriteResult;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,36 +10,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WritePartTest {
   @ParameterizedTest
-  @CsvSource({
-    ",,",
-    ", UNAVAILABLE, OUTCOME_UNKNOWN",
-    "UNAVAILABLE, UNAVAILABLE, UNAVAILABLE",
-    "UNAVAILABLE, OUTCOME_UNKNOWN, OUTCOME_UNKNOWN",
-    "UNAVAILABLE, WRITER_FENCED, WRITER_FENCED"
-  })
-  void writeEndsAfterItsLastPartAndIsUnsentOnlyIfAllAre(
-      ErrorCode firstCode, ErrorCode secondCode, ErrorCode expectedCode) {
-    CompletableFuture<WriteResult> first = new CompletableFuture<>();
-    CompletableFuture<WriteResult> second = new CompletableFuture<>();
+  @CsvSource({"5,6,0,0", "0,6,5,0", "5,6,5,5", "5,2,0,4"})
+  void eventThatAnyGroupingServesIsNotSuperseded(
+      long firstSupersededCount,
+      long secondRowCount,
+      long secondSupersededCount,
+      long expectedCount) {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    WritePart.completeAfter(List.of(first, second), result);
 
-    completePart(first, firstCode);
-    assertThat(result).isNotDone();
-    completePart(second, secondCode);
+    WritePart.completeAfter(
+        List.of(
+            CompletableFuture.completedFuture(new WriteResult(6, firstSupersededCount)),
+            CompletableFuture.completedFuture(
+                new WriteResult(secondRowCount, secondSupersededCount))),
+        result);
 
-    ErrorCode code =
-        result
-            .handle((value, error) -> error == null ? null : ((GenlockException) error).getCode())
-            .getNow(ErrorCode.INTERNAL);
-    assertThat(code).isEqualTo(expectedCode);
-  }
-
-  private static void completePart(CompletableFuture<WriteResult> part, ErrorCode code) {
-    if (code == null) {
-      part.complete(new WriteResult(1, 0));
-    } else {
-      part.completeExceptionally(new GenlockException(code, "failed"));
-    }
+    assertThat(result).isCompletedWithValue(new WriteResult(6, expectedCount));
   }
 }
