@@ -118,7 +118,9 @@ final class KafkaRecordSource implements RecordSource, AutoCloseable {
       throw new FencedLeaderEpochException("a deposed leader answered; connecting to " + servers);
     }
     if (!result.silentReplicas().isEmpty()) {
-      LOG.warn("The watermark waits for the electable replicas {}", result.silentReplicas());
+      LOG.warn(
+          "The watermark waits for the brokers {}, which are silent or cannot reach the controller",
+          result.silentReplicas());
     }
     return result.silentReplicas().isEmpty();
   }

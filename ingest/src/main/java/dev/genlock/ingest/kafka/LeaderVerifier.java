@@ -17,7 +17,12 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
+import org.apache.kafka.common.requests.DescribeQuorumResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
@@ -27,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that end offsets came from current leaders. A leader that is cut off from its cluster goes
  * on answering, but a clean election picks one of its in-sync replicas or, below {@code
- * min.insync.replicas}, a former one, which then knows the later epoch. Kafka's public clients
- * cannot choose the broker of a metadata request. Not thread-safe.
+ * min.insync.replicas}, a former one, which then knows the later epoch. An unclean election can
+ * pick any replica, so a leader with a replica out of sync must also reach the controller. Kafka's
+ * public clients cannot choose the broker of a request. Not thread-safe.
  */
 final class LeaderVerifier implements AutoCloseable {
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -39,7 +45,8 @@ final class LeaderVerifier implements AutoCloseable {
    * The outcome of one check.
    *
    * @param currentBrokers the brokers of a reply with a later leader epoch, or none
-   * @param silentReplicas the electable replicas that did not answer
+   * @param silentReplicas the electable replicas that did not answer, and the leaders that could
+   *     not reach the controller
    */
   record Result(List<Node> currentBrokers, Set<Node> silentReplicas) {}
 
@@ -54,12 +61,38 @@ final class LeaderVerifier implements AutoCloseable {
   /** Must be called after {@code ranges} were fetched. */
   Result verifyLeaders(TopicDescription topic, List<LogRange> ranges, int minInSyncCount) {
     Set<Node> replicas = new HashSet<>();
+    Set<Node> leaders = new HashSet<>();
     for (TopicPartitionInfo partition : topic.partitions()) {
-      replicas.addAll(
-          partition.isr().size() < minInSyncCount ? partition.replicas() : partition.isr());
+      if (partition.isr().size() < minInSyncCount) {
+        replicas.addAll(partition.replicas());
+      } else {
+        replicas.addAll(partition.isr());
+        if (partition.isr().size() < partition.replicas().size() && partition.leader() != null) {
+          leaders.add(partition.leader());
+        }
+      }
     }
-    Map<Node, MetadataResponse> replies = fetchMetadata(replicas);
+    // A broker forwards this request to the controller.
+    sendRequests(
+            leaders,
+            new DescribeQuorumRequest.Builder(
+                DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)))
+        .forEach(
+            (leader, response) -> {
+              if (isFromController(response)) {
+                leaders.remove(leader);
+              }
+            });
+    Map<Node, MetadataResponse> replies = new HashMap<>();
+    sendRequests(replicas, new MetadataRequest.Builder(List.of(settings.topic()), false))
+        .forEach(
+            (broker, response) -> {
+              if (response.responseBody() instanceof MetadataResponse reply) {
+                replies.put(broker, reply);
+              }
+            });
     replicas.removeAll(replies.keySet());
+    replicas.addAll(leaders);
     for (MetadataResponse reply : replies.values()) {
       if (reply.topicMetadata().stream()
           .filter(metadata -> metadata.topicId().equals(topic.topicId()))
@@ -86,9 +119,18 @@ final class LeaderVerifier implements AutoCloseable {
         && partition.leaderEpoch.orElse(RecordSource.UNKNOWN_EPOCH) > range.leaderEpoch();
   }
 
-  private Map<Node, MetadataResponse> fetchMetadata(Set<Node> brokers) {
+  /** The controller also decides the authorization. A broker under ZooKeeper cannot be asked. */
+  private static boolean isFromController(ClientResponse response) {
+    return response.versionMismatch() != null
+        || (response.responseBody() instanceof DescribeQuorumResponse reply
+            && Set.of(Errors.NONE, Errors.CLUSTER_AUTHORIZATION_FAILED)
+                .containsAll(reply.errorCounts().keySet()));
+  }
+
+  private Map<Node, ClientResponse> sendRequests(
+      Set<Node> brokers, AbstractRequest.Builder<?> request) {
     NetworkClient client = getNetworkClient();
-    Map<Node, MetadataResponse> replies = new HashMap<>();
+    Map<Node, ClientResponse> replies = new HashMap<>();
     Set<Node> pending = new HashSet<>(brokers);
     pending.removeIf(Node::isEmpty);
     Set<Node> unsent = new HashSet<>(pending);
@@ -101,15 +143,13 @@ final class LeaderVerifier implements AutoCloseable {
           client.send(
               client.newClientRequest(
                   broker.idString(),
-                  new MetadataRequest.Builder(List.of(settings.topic()), false),
+                  request,
                   nowMillis,
                   true,
                   REQUEST_TIMEOUT_MILLIS,
                   (ClientResponse response) -> {
                     pending.remove(broker);
-                    if (response.responseBody() instanceof MetadataResponse reply) {
-                      replies.put(broker, reply);
-                    }
+                    replies.put(broker, response);
                   }),
               nowMillis);
         } else if (client.connectionFailed(broker)) {

@@ -16,9 +16,11 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -26,6 +28,7 @@ import org.apache.kafka.common.requests.ResponseHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderVerifierTest {
@@ -61,13 +64,49 @@ class LeaderVerifierTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "CLUSTER_AUTHORIZATION_FAILED", "REQUEST_TIMED_OUT"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void leaderWithAReplicaOutOfSyncMustReachTheController(Errors quorumError) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        LeaderVerifier verifier =
+            new LeaderVerifier(new IngestFixture(0).createSettings("kafka"))) {
+      Node leader = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      Thread.ofPlatform()
+          .daemon()
+          .start(new FutureTask<>(() -> serveRequests(server, leader, quorumError)));
+      List<Node> replicas = List.of(leader, new Node(2, "", -1));
+      TopicDescription inSync =
+          new TopicDescription(
+              "stats",
+              false,
+              List.of(new TopicPartitionInfo(0, leader, List.of(leader), List.of(leader))));
+      TopicDescription outOfSync =
+          new TopicDescription(
+              "stats",
+              false,
+              List.of(new TopicPartitionInfo(0, leader, replicas, List.of(leader))));
+      while (!verifier.verifyLeaders(inSync, List.of(), 1).silentReplicas().isEmpty()) {}
+
+      if (quorumError == Errors.REQUEST_TIMED_OUT) {
+        assertThat(verifier.verifyLeaders(outOfSync, List.of(), 1).silentReplicas())
+            .containsExactly(leader);
+      } else {
+        // The test times out unless the leader is confirmed.
+        while (!verifier.verifyLeaders(outOfSync, List.of(), 1).silentReplicas().isEmpty()) {}
+      }
+    }
+  }
+
   private static void assertVerification(int sampleEpoch, boolean isInSync) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         LeaderVerifier verifier =
             new LeaderVerifier(new IngestFixture(0).createSettings("kafka"))) {
       Node replica = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
       Node offlineReplica = new Node(2, "", -1);
-      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> serveRequests(server, replica)));
+      Thread.ofPlatform()
+          .daemon()
+          .start(new FutureTask<>(() -> serveRequests(server, replica, Errors.NONE)));
       List<Node> replicas = List.of(replica, offlineReplica);
       TopicDescription topic =
           new TopicDescription(
@@ -92,7 +131,8 @@ class LeaderVerifierTest {
   }
 
   /** Throws when the connection is closed. */
-  private static Void serveRequests(ServerSocket server, Node broker) throws IOException {
+  private static Void serveRequests(ServerSocket server, Node broker, Errors quorumError)
+      throws IOException {
     try (Socket socket = server.accept()) {
       DataInputStream input = new DataInputStream(socket.getInputStream());
       while (true) {
@@ -103,7 +143,7 @@ class LeaderVerifierTest {
             RequestUtils.serialize(
                 header.data(),
                 header.headerVersion(),
-                createReply(request.apiKey(), broker),
+                createReply(request.apiKey(), broker, quorumError),
                 request.apiVersion());
         socket
             .getOutputStream()
@@ -116,11 +156,14 @@ class LeaderVerifierTest {
     }
   }
 
-  private static ApiMessage createReply(ApiKeys apiKey, Node broker) {
+  private static ApiMessage createReply(ApiKeys apiKey, Node broker, Errors quorumError) {
     if (apiKey == ApiKeys.API_VERSIONS) {
       ApiVersionsResponseData versions = new ApiVersionsResponseData();
       versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.METADATA));
+      versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.DESCRIBE_QUORUM));
       return versions;
+    } else if (apiKey == ApiKeys.DESCRIBE_QUORUM) {
+      return new DescribeQuorumResponseData().setErrorCode(quorumError.code());
     }
     MetadataResponseData metadata = new MetadataResponseData();
     metadata
