@@ -4,6 +4,8 @@ import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.definition.TieOrder;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.AdminRequest.OpenWriter;
@@ -11,10 +13,14 @@ import dev.genlock.protocol.admin.LogTruncation;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
+import dev.genlock.registry.catalog.generation.AsOfTimes;
+import dev.genlock.registry.catalog.generation.TieOrderRules;
+import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -88,6 +94,50 @@ class KafkaOrderTest extends ContinuityFixture {
 
     assertThat(partitions.offsetOrderedNames()).containsExactly(PARTITION);
     assertThat(partitions.truncations()).isEmpty();
+  }
+
+  @Test
+  void upgradeGivesFedGenerationsTheTieOrderOfTheirFeeder() {
+    apply(formatSource(SETTINGS));
+    apply(formatSource(TIMESTAMP, "added"));
+    SourceGeneration first = findSource(1);
+    host.editImage(
+        editor -> editor.sources.put(first.withDefinition(first.definition().withTieOrder(null))));
+
+    SourceGeneration upgraded = upgradeCatalog().getSource(first.id());
+
+    assertThat(upgraded.definition().tieOrder()).isEqualTo(TieOrder.TIMESTAMP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,999", "500,500"})
+  void upgradeRoundsUpTheAsOfTimeOfDailyRows(long offsetMicros, long expectedOffsetMicros) {
+    long dayMicros = Timestamps.toMicros(HISTORICAL);
+    apply(formatSource(SETTINGS));
+    replace(1, Timestamps.toInstant(dayMicros + offsetMicros));
+    int id = findSource(1).id();
+
+    CatalogEditor upgraded = upgradeCatalog();
+
+    assertThat(upgraded.getSource(id).getServedVersion().asOfMicros())
+        .isEqualTo(dayMicros + expectedOffsetMicros);
+    assertThat(upgraded.partitions.get(id))
+        .as("later loads are rounded too")
+        .isNotNull()
+        .isNotEqualTo(KnownPartitions.EMPTY);
+  }
+
+  private CatalogEditor upgradeCatalog() {
+    CatalogEditor editor =
+        new CatalogEditor(
+            host.catalog.getStateMachine().getState(),
+            new ImageEditor(host.getImage()),
+            host.getClusterTimeMicros(),
+            0,
+            false);
+    TieOrderRules.alignLinkedGenerations(editor);
+    AsOfTimes.roundEarlierVersions(editor);
+    return editor;
   }
 
   /** Opens a session that states the whole topic. Returns the reply to the opening. */

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.admin.LogTruncation;
 import java.util.Map;
 import java.util.Objects;
@@ -18,21 +19,28 @@ import org.jspecify.annotations.Nullable;
  * @param migratedPositions the greatest position that releases before 0.4.0 had saved in each
  * @param offsetOrderedNames those that may have been read under {@code tie_order: offset}
  * @param truncations by name
+ * @param predatesUpgrade whether a release before 0.4.1 created the generation. Its corrections may
+ *     then be ordered at the end of their millisecond, like records.
  */
+@Copyable
 public record KnownPartitions(
     SortedSet<String> names,
     SortedMap<String, Long> migratedPositions,
     SortedSet<String> offsetOrderedNames,
-    SortedMap<String, LogTruncation> truncations) {
+    SortedMap<String, LogTruncation> truncations,
+    boolean predatesUpgrade)
+    implements KnownPartitionsBuilder.With {
   public static final KnownPartitions EMPTY = new KnownPartitions(new TreeSet<>(), new TreeMap<>());
   private static final int MAX_COUNT = 16_384;
 
-  /** Release 0.4.0 stored neither of the last two components. */
+  /** Release 0.4.0 stored only the first two components. */
   public KnownPartitions(
       SortedSet<String> names,
       SortedMap<String, Long> migratedPositions,
       @Nullable SortedSet<String> offsetOrderedNames,
-      @Nullable SortedMap<String, LogTruncation> truncations) {
+      @Nullable SortedMap<String, LogTruncation> truncations,
+      boolean predatesUpgrade) {
+    this.predatesUpgrade = predatesUpgrade;
     this.names = names;
     this.migratedPositions = migratedPositions;
     this.offsetOrderedNames = Objects.requireNonNullElse(offsetOrderedNames, names);
@@ -40,7 +48,7 @@ public record KnownPartitions(
   }
 
   public KnownPartitions(SortedSet<String> names, SortedMap<String, Long> migratedPositions) {
-    this(names, migratedPositions, null, null);
+    this(names, migratedPositions, null, null, false);
   }
 
   /** Returns these partitions after a checkpoint of {@code addedNames}. */
@@ -59,7 +67,8 @@ public record KnownPartitions(
             allNames,
             migratedPositions,
             isOffsetOrder ? addNames(offsetOrderedNames, addedNames) : offsetOrderedNames,
-            allTruncations);
+            allTruncations,
+            predatesUpgrade);
     return added.equals(this) ? this : added;
   }
 
@@ -70,7 +79,8 @@ public record KnownPartitions(
             new TreeSet<>(names),
             new TreeMap<>(migratedPositions),
             new TreeSet<>(offsetOrderedNames),
-            new TreeMap<>(truncations));
+            new TreeMap<>(truncations),
+            predatesUpgrade || other.predatesUpgrade);
     merged.names.addAll(other.names);
     merged.offsetOrderedNames.addAll(other.offsetOrderedNames);
     other.migratedPositions.forEach(

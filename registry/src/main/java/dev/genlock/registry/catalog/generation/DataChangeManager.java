@@ -15,7 +15,6 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
-import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.continuity.Lookbacks;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
@@ -115,7 +114,7 @@ public final class DataChangeManager {
       throw invalidArgument("max_delete_fraction is " + maxDeleteFraction + "; expected 0 to 1");
     }
     ValueRules.checkMaxNullFraction("max_null_fraction", request.maxNullFraction());
-    long asOfMicros = computeAsOfMicros(editor, source, asOf, request.newestEventTime());
+    long asOfMicros = AsOfTimes.computeAsOfMicros(editor, source, asOf, request.newestEventTime());
     RetentionRules.clearUnusedFloors(editor, request.source(), asOfMicros, evidence);
     String missingWrites =
         DataVersionManager.describeMissingWrites(editor, editor.listFedIds(source), asOfMicros);
@@ -156,32 +155,6 @@ public final class DataChangeManager {
             null,
             request.completeSince(),
             request.maxNullFraction()));
-  }
-
-  /**
-   * Returns {@code asOf}, or the end of its millisecond if the load must replace the stream rows of
-   * that millisecond, which are ordered at its end. That is so if the newest loaded rows are dated
-   * exactly at its start, as daily rows are: their times have no finer resolution.
-   */
-  private static long computeAsOfMicros(
-      CatalogEditor editor,
-      SourceGeneration source,
-      Instant asOf,
-      @Nullable Instant newestEventTime) {
-    long micros = Timestamps.toMicros(asOf);
-    boolean hasStreamRows =
-        editor.listFedIds(source).stream()
-            .anyMatch(
-                id ->
-                    !editor
-                        .partitions
-                        .getOrDefault(id, KnownPartitions.EMPTY)
-                        .equals(KnownPartitions.EMPTY));
-    return hasStreamRows
-            && asOf.equals(newestEventTime)
-            && micros == Timestamps.truncateToMillis(micros)
-        ? Timestamps.roundUpToEndOfMillisecond(micros)
-        : micros;
   }
 
   private static DataChange stageRollback(
