@@ -26,7 +26,7 @@ Its assumption is that the connector's clock does not step back between two chan
 - `"1234"` is both a decimal in `string` mode and three bytes in Base64, so whole groups of four digits stop the node.
 - Filling Debezium's placeholder from the stored row would make a row depend on earlier records, so a replay could differ. The node stops instead.
   The placeholder's forms, for text, bytes, integer arrays, UUID arrays and hstore, are those of Debezium's `UnchangedToastedPlaceholder`.
-- A null in a column with a default arrived as that default, whole and flattened. Nothing in the record shows it, so it is only documented.
+- A null in a column with a default arrived as that default, whole and flattened. Only the schema shows the risk; see below.
 - The `drop` mode sent no record for a delete. It is documented too.
 
 ## Record keys
@@ -49,6 +49,20 @@ It captured records of a table with `message.key.columns`, of 13 kinds of large 
 | `numeric[]`, a date in the timestamp field under `isostring`, and the text `"1200"` under a schema stopped the node. | They are read. |
 | A plain topic whose key schema the registry refuses stopped at its first row, although 0.3.0 needed that schema only for deletes. | Only a delete stops. |
 | The manual said that an erasure counts a change at its record's timestamp. The store uses the earlier of the two times. | The store is right, because a new snapshot must not restore erased data. |
+
+## Values that stand in for others
+
+Events of 19 kinds of large column were captured under both replica identities and three sets of connector settings.
+
+| Observation | Decision |
+|---|---|
+| An unchanged large value arrives as a placeholder, except for some arrays, `bit varying` and `numeric`, which are null. The schemas of `text[]` and `inet[]` are equal. | Every null array and bit string is suspect. A null `numeric` is not: it would need over 4,000 digits, and real nulls are common. |
+| The same happens in the creation that follows a change of the primary key. | Its header `__debezium.oldkey` makes it suspect too. |
+| An old row of the default identity has 0, `""`, 1970 or the default in other columns, and null in the nullable ones without a default. | A value in such a column proves `REPLICA IDENTITY FULL`. Requiring the old value of the array itself would have stopped at every null that stays null. |
+| `source.snapshot` is null in a streamed change, and its schema has the default `"false"`. It arrives as null only under `replace.null.with.default=false`. | That null proves the setting. Snapshot rows cannot, so the node stops at a default there and names an option. |
+| Under `binary.handling.mode=hex` the schema says `string`. | Text that could be hexadecimal stops the node. |
+
+No record shows a dropped delete, a changed placeholder, a changed key under `message.key.columns`, or a null that Protobuf sent as 0.
 
 ## Not done
 

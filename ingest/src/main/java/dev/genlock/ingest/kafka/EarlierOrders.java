@@ -4,14 +4,14 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
-import dev.genlock.protocol.admin.LogTruncation;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Compares records with the rows that were saved under another order: under {@code offset} before
- * the tie order changed, or by a release before 0.4.0. Such a row has no tie value, so every record
- * of its millisecond would replace it. A record that it superseded must therefore not be written.
+ * the tie order changed, or by a release before 0.4.0. Such a row has no time as its tie value, so
+ * every record of its millisecond would replace it. A record that it superseded must therefore not
+ * be written.
  */
 final class EarlierOrders {
   private final TieOrder tieOrder;
@@ -70,7 +70,7 @@ final class EarlierOrders {
       return isTied
           && tieOrder != TieOrder.OFFSET
           && hasComparableOffset(record, stored)
-          && stored.recordOffset() > record.offset();
+          && compareUnderOffsets(record, stored) < 0;
     }
     // The earlier releases created a row at its stated time, or else at its record's timestamp.
     long createdMicros =
@@ -93,7 +93,7 @@ final class EarlierOrders {
    */
   boolean hasComparableOffset(PositionedRecord record, RowPosition stored) {
     int partition = record.partition();
-    if (mayHaveReusedOffset(record) || stored.tieValue() != 0) {
+    if (!cursors.get(partition).hasOrderedOffsets() || !isOffsetOrdered(stored)) {
       return false;
     }
     // A topic of one partition gives its rows no tag.
@@ -103,14 +103,18 @@ final class EarlierOrders {
             : stored.partitionTag() == PartitionTags.encodePartition(partition));
   }
 
-  private boolean mayHaveReusedOffset(PositionedRecord record) {
-    LogTruncation truncation = cursors.get(record.partition()).getTruncation();
-    return truncation != null
-        && (truncation.leaderEpoch() == RecordSource.UNKNOWN_EPOCH
-            || record.leaderEpoch() > truncation.leaderEpoch());
+  /** Compares {@code record} with {@code stored}, which must {@link #hasComparableOffset}. */
+  static int compareUnderOffsets(PositionedRecord record, RowPosition stored) {
+    int order = Long.compare(record.epochTie(), stored.tieValue());
+    return order != 0 ? order : Long.compare(record.offset(), stored.recordOffset());
+  }
+
+  /** Returns whether the tie value of {@code stored} is 0 or a leader epoch, and no time. */
+  static boolean isOffsetOrdered(RowPosition stored) {
+    return stored.tieValue() >= 0 && stored.tieValue() <= Integer.MAX_VALUE;
   }
 
   private boolean isLegacyRecord(PositionedRecord record) {
-    return record.offset() < legacyOffsets[record.partition()] && !mayHaveReusedOffset(record);
+    return record.offset() < legacyOffsets[record.partition()] && record.epochTie() == 0;
   }
 }

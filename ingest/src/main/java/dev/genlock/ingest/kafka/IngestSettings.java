@@ -113,4 +113,11 @@ public record IngestSettings(
   public String toString() {
     return "topic " + topic + " into " + source + " as writer " + writerName;
   }
+
+  /** Returns the options that decide whether a record is rejected. It quotes no credentials. */
+  String describeDecodingOptions() {
+    return "%s %s %s %s %s %s"
+        .formatted(
+            format, schemaRegistry != null, epochUnit, keyFormat, envelope, missingRevisionPolicy);
+  }
 }

@@ -125,9 +125,11 @@ final class OrderCheck {
 
   private boolean isStoredEarlier(
       PositionedRecord record, RowPosition position, RowPosition stored) {
+    if (earlierOrders.hasComparableOffset(record, stored)) {
+      return EarlierOrders.compareUnderOffsets(record, stored) > 0;
+    }
     boolean hasLowerOffset = stored.recordOffset() < record.offset();
-    if (earlierOrders.hasComparableOffset(record, stored)
-        || stored.tieValue() == position.tieValue()) {
+    if (stored.tieValue() == position.tieValue()) {
       return hasLowerOffset;
     }
     // A later timestamp may be from this partition too, if its timestamps have decreased.
@@ -147,6 +149,6 @@ final class OrderCheck {
     return stored.isTombstone()
         && !stored.hasOwnOrderTime()
         && stored.eventMicros() % 1000 == 0
-        && (stored.tieValue() == 0 || stored.tieValue() == stored.eventMicros());
+        && (EarlierOrders.isOffsetOrdered(stored) || stored.tieValue() == stored.eventMicros());
   }
 }

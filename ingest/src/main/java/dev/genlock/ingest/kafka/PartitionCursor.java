@@ -29,6 +29,7 @@ final class PartitionCursor {
   private long maxTimestampMillis;
   private @Nullable RejectionCounts rejections;
   private long maxRecordMillis;
+  private @Nullable Long firstRejectedOffset;
   private @Nullable LogTruncation truncation;
   private boolean needsSeek = true;
   private boolean isTruncated;
@@ -44,6 +45,7 @@ final class PartitionCursor {
     maxTimestampMillis = state.maxTimestampMillis();
     rejections = state.rejections();
     maxRecordMillis = state.maxRecordMillis();
+    firstRejectedOffset = state.firstRejectedOffset();
     truncation = state.truncation();
   }
 
@@ -58,6 +60,7 @@ final class PartitionCursor {
         maxTimestampMillis,
         rejections,
         maxRecordMillis,
+        firstRejectedOffset,
         truncation);
   }
 
@@ -81,7 +84,20 @@ final class PartitionCursor {
 
   /** Returns to the end of the log at the time of the watermark, as far as the log allows. */
   void rewindToWatermark(LogRange range) {
-    nextOffset = Math.min(nextOffset, Math.max(watermarkOffset, range.startOffset()));
+    rewindTo(watermarkOffset, range);
+  }
+
+  /** Returns to the first rejected record, if any, as far as the log allows. */
+  void rewindToRejections(LogRange range) {
+    if (firstRejectedOffset != null) {
+      rewindTo(firstRejectedOffset, range);
+      firstRejectedOffset = null;
+      rejections = null;
+    }
+  }
+
+  private void rewindTo(long offset, LogRange range) {
+    nextOffset = Math.min(nextOffset, Math.max(offset, range.startOffset()));
     maxRecordMillis = 0;
     needsSeek = true;
   }
@@ -104,7 +120,7 @@ final class PartitionCursor {
     return new PositionedRecord(
         record.partition(),
         record.offset(),
-        record.leaderEpoch().orElse(RecordSource.UNKNOWN_EPOCH),
+        computeEpochTie(record),
         record.timestamp(),
         row,
         bytes,
@@ -117,8 +133,18 @@ final class PartitionCursor {
     return maxRecordMillis > 0 && maxRecordMillis < millis;
   }
 
-  @Nullable LogTruncation getTruncation() {
-    return truncation;
+  /** Returns false if a truncation has reused offsets, and leader epochs do not tell which. */
+  boolean hasOrderedOffsets() {
+    return truncation == null || truncation.leaderEpoch() != RecordSource.UNKNOWN_EPOCH;
+  }
+
+  /**
+   * Returns the tie value of {@code record} under offset order: its leader epoch if it follows a
+   * truncation, so that it supersedes the lost records with greater offsets, and otherwise 0.
+   */
+  int computeEpochTie(ConsumerRecord<?, ?> record) {
+    int epoch = record.leaderEpoch().orElse(RecordSource.UNKNOWN_EPOCH);
+    return truncation != null && epoch > truncation.leaderEpoch() ? epoch : 0;
   }
 
   void addTruncation(LogTruncation added) {
@@ -127,12 +153,15 @@ final class PartitionCursor {
 
   /** Returns whether the rejections, with the one at {@code offset}, exceed their limit. */
   boolean addRejection(long offset, long timestampMillis) {
+    firstRejectedOffset =
+        firstRejectedOffset == null ? offset : Math.min(firstRejectedOffset, offset);
     rejections = RejectionCounts.addRejection(rejections, offset, timestampMillis);
     return rejections.exceedsLimit();
   }
 
   /** Returns false if a record of {@code recordEpoch} replaced one before the next offset. */
-  boolean checkRereadRecord(int recordEpoch) {
+  boolean checkRereadRecord(int recordEpoch, long timestampMillis) {
+    maxRecordMillis = Math.max(maxRecordMillis, timestampMillis);
     isTruncated |= leaderEpoch != RecordSource.UNKNOWN_EPOCH && recordEpoch > leaderEpoch;
     return !isTruncated;
   }
@@ -158,7 +187,10 @@ final class PartitionCursor {
     needsSeek |= !isPositioned;
     // A truncated log may have grown past the refused offset again.
     if (isTruncated || nextOffset > range.endOffset() || refusedOffset >= range.startOffset()) {
-      addTruncation(new LogTruncation(clusterMicros, leaderEpoch));
+      addTruncation(
+          new LogTruncation(
+              clusterMicros,
+              range.leaderEpoch() > leaderEpoch ? leaderEpoch : RecordSource.UNKNOWN_EPOCH));
       maxRecordMillis = 0;
       startOffset = Math.clamp(startOffset, range.startOffset(), range.endOffset());
       nextOffset = Math.clamp(nextOffset, range.startOffset(), startOffset);

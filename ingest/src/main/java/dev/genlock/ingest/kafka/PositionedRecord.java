@@ -5,6 +5,7 @@ import dev.genlock.core.row.RowPosition;
 /**
  * A record's row on its way to the store, with what {@link OrderCheck} needs of its log.
  *
+ * @param epochTie see {@link PartitionCursor#computeEpochTie}
  * @param bytes {@code row} with its position
  * @param maxOrderMillis see {@link KafkaResumeState.Partition#maxTimestampMillis}, at this record
  * @param maxRecordMillis see {@link KafkaResumeState.Partition#maxRecordMillis}, at this record
@@ -13,7 +14,7 @@ import dev.genlock.core.row.RowPosition;
 record PositionedRecord(
     int partition,
     long offset,
-    int leaderEpoch,
+    int epochTie,
     long timestampMillis,
     DecodedRow row,
     byte[] bytes,

@@ -12,8 +12,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Gives each row its {@link RowPosition} and its {@linkplain PartitionTags partition tag}. They are
- * functions of the record and the topic's tie order alone, so every node and every replay writes
- * the same bytes.
+ * functions of the record, the tie order and the partition's truncation alone, so every node and
+ * every replay writes the same bytes.
  */
 final class RecordPositioner {
   private final IngestSettings settings;
@@ -41,9 +41,10 @@ final class RecordPositioner {
    * end of that millisecond as its order time. That leaves its position as it is, and tells it from
    * a record without a value.
    *
+   * @param epochTie see {@link PartitionCursor#computeEpochTie}
    * @throws AmbiguousRecordException if the tie order does not fit {@code record}
    */
-  byte[] positionRow(ConsumerRecord<byte[], byte[]> record, DecodedRow row) {
+  byte[] positionRow(ConsumerRecord<byte[], byte[]> record, DecodedRow row, int epochTie) {
     int partitionTag = selectPartitionTag(record);
     boolean resemblesRecordWithoutValue =
         row.isDelete()
@@ -57,7 +58,7 @@ final class RecordPositioner {
             resemblesRecordWithoutValue
                 ? Timestamps.roundUpToEndOfMillisecond(row.getEventMicros())
                 : row.getOrderMicros(),
-            computeTieValue(record, row, partitionTag),
+            computeTieValue(record, row, partitionTag, epochTie),
             record.offset(),
             partitionTag);
     if (row.change() != null && row.change().isDatedBySnapshot()) {
@@ -76,7 +77,7 @@ final class RecordPositioner {
   }
 
   private long computeTieValue(
-      ConsumerRecord<byte[], byte[]> record, DecodedRow row, int partitionTag) {
+      ConsumerRecord<byte[], byte[]> record, DecodedRow row, int partitionTag, int epochTie) {
     if (tieOrder == TieOrder.CREATED_TIME) {
       if (!row.hasCreatedTime()) {
         throw new AmbiguousRecordException(
@@ -99,7 +100,7 @@ final class RecordPositioner {
     }
     // Producers spread records without a key over the partitions, whose offsets are unrelated.
     if (tieOrder == TieOrder.OFFSET && partitionTag != PartitionTags.KEYLESS) {
-      return 0;
+      return epochTie;
     }
     // A later grouping identifies an event without its first key, so a retraction under one first
     // key and the event under another are versions of one row, from unrelated partitions.

@@ -69,7 +69,7 @@ final class RecordProcessor {
       if (row == null) {
         return;
       }
-      bytes = positioner.positionRow(record, row);
+      bytes = positioner.positionRow(record, row, cursor.computeEpochTie(record));
     } catch (AmbiguousRecordException error) {
       String problem =
           RecordStopException.addSkipHint(

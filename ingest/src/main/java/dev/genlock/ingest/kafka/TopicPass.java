@@ -44,7 +44,7 @@ final class TopicPass {
     startFromMicros = state.startFromMicros();
     earlierViolation = findViolation(state);
     List<Partition> saved = state.topicId().equals(topic.id()) ? state.partitions() : List.of();
-    createCursors(saved, state.tieOrder());
+    createCursors(saved, state);
     checkOtherWriters();
     Instant completeSince = context.settings().completeSince();
     interval =
@@ -67,7 +67,7 @@ final class TopicPass {
     processor = new RecordProcessor(context, positioner, pipeline, interval, cursors);
   }
 
-  private void createCursors(List<Partition> saved, TieOrder savedOrder) {
+  private void createCursors(List<Partition> saved, KafkaResumeState state) {
     for (LogRange range : topic.ranges()) {
       // An added partition starts at 0, so that its expired records are noticed.
       PartitionCursor cursor =
@@ -75,9 +75,12 @@ final class TopicPass {
               cursors.size() < saved.size()
                   ? saved.get(cursors.size())
                   : Partition.createFirst(0, 0, false, 0));
-      if (savedOrder == TieOrder.OFFSET && tieOrder == TieOrder.TIMESTAMP) {
+      if (state.tieOrder() == TieOrder.OFFSET && tieOrder == TieOrder.TIMESTAMP) {
         // A saved record from after the watermark may be newer than an unread one of its key.
         cursor.rewindToWatermark(range);
+      }
+      if (!context.settings().describeDecodingOptions().equals(state.decodingOptions())) {
+        cursor.rewindToRejections(range);
       }
       LogTruncation truncation =
           context
@@ -149,13 +152,16 @@ final class TopicPass {
     }
   }
 
-  /** Returns the error if offsets are the tie order and a partition has reused some, or null. */
+  /**
+   * Returns the error if offsets are the tie order and a truncation has left them without an order,
+   * or null.
+   */
   @Nullable GenlockException findTruncationRefusal() {
     for (int partition = 0; partition < cursors.size(); partition++) {
-      if (tieOrder == TieOrder.OFFSET && cursors.get(partition).getTruncation() != null) {
+      if (tieOrder == TieOrder.OFFSET && !cursors.get(partition).hasOrderedOffsets()) {
         return PartitionTags.createRefusal(
             context.settings().source().name(),
-            "the broker truncated partition %d of topic %s"
+            "the broker truncated partition %d of topic %s without a new leader epoch"
                 .formatted(partition, context.settings().topic()));
       }
     }
@@ -256,7 +262,7 @@ final class TopicPass {
         skipTo(record.partition(), record.offset());
         processor.processRecord(prepared, cursor);
         cursor.advancePastRecord(record.offset(), leaderEpoch);
-      } else if (cursor.checkRereadRecord(leaderEpoch)) {
+      } else if (cursor.checkRereadRecord(leaderEpoch, record.timestamp())) {
         processor.observeSavedRecord(prepared);
       } else {
         return false;
@@ -294,6 +300,7 @@ final class TopicPass {
         captured,
         startFromMicros,
         tieOrder,
-        context.decoder().getState());
+        context.decoder().getState(),
+        context.settings().describeDecodingOptions());
   }
 }

@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.RecordFormat;
@@ -31,6 +32,7 @@ class IngestFixture {
   @Nullable Instant startTime;
   @Nullable Instant completeSince;
   @Nullable Envelope envelope;
+  @Nullable EpochUnit epochUnit;
 
   IngestFixture(long seed) {
     random = new Random(seed);
@@ -44,7 +46,7 @@ class IngestFixture {
         writer,
         topic.getName(),
         inputName,
-        null,
+        epochUnit,
         IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS,
         Map.of("bootstrap.servers", "unused"),
         RecordFormat.JSON,

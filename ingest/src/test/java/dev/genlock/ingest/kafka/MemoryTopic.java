@@ -98,10 +98,14 @@ final class MemoryTopic {
 
   /** Discards the offsets from {@code offset} on, as an unclean election does. */
   void truncateTo(int partition, long offset) {
+    truncateWithinEpoch(partition, offset);
+    logs.get(partition).leaderEpoch++;
+  }
+
+  void truncateWithinEpoch(int partition, long offset) {
     Log log = logs.get(partition);
     log.records.tailMap(offset).clear();
     log.endOffset = offset;
-    log.leaderEpoch++;
   }
 
   /** Keeps the last record of each key, unless it has no value and {@code isExpired}. */

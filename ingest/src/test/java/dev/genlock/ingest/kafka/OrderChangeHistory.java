@@ -17,6 +17,7 @@ final class OrderChangeHistory extends IngestFixture {
   enum Change {
     TIE_ORDER,
     ADDED_PARTITIONS,
+    /** The tie order then changes for half of the seeds. */
     TRUNCATION,
     /** Release 0.3.0 saved the first part, with pushes, and one writer is behind the other. */
     UPGRADE,
@@ -80,8 +81,13 @@ final class OrderChangeHistory extends IngestFixture {
       topic.growTo(++partitionCount);
     } else if (change == Change.TRUNCATION) {
       topic.truncateTo(0, random.nextLong(topic.getEndOffset(0)));
+      sendNextRow(false);
+      runNode();
+      if (seed % 4 < 2) {
+        return;
+      }
     }
-    if (change != Change.TIE_ORDER) {
+    if (change == Change.ADDED_PARTITIONS) {
       sendNextRow(false);
       for (String writer : List.of("kafka", "kafka", "new")) {
         assertThatThrownBy(() -> runNode(writer), "seed %d", seed)

@@ -248,7 +248,7 @@ class RecordDecoderTest {
     DecodedRow row = createDecoder(EVENTS, null, null).decodeRecord(record);
     byte[] bytes =
         new RecordPositioner(createSettings(null, null), EVENTS, tieOrder, 2)
-            .positionRow(record, row);
+            .positionRow(record, row, 0);
     RowBlockWriter block = new RowBlockWriter();
     block.append(5, row.key(), 0, row.key().length, bytes, 0, bytes.length);
     RowBlockReader copy =

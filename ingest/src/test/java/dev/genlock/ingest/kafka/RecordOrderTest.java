@@ -334,6 +334,24 @@ class RecordOrderTest extends IngestFixture {
   }
 
   @Test
+  void truncationWithoutANewLeaderEpochStopsEveryWriterUntilTimestampsOrderIt() {
+    for (int value = 1; value <= 3; value++) {
+      sendRow("a", MICROS, value);
+    }
+    runNode();
+    topic.truncateWithinEpoch(0, 1);
+    advanceClock(Duration.ofSeconds(1));
+    sendRow("a", MICROS, 4);
+
+    assertStops("truncated partition 0", TIMESTAMP_LINE);
+    assertThatThrownBy(() -> runNode("other")).hasMessageContaining(TIMESTAMP_LINE);
+    generation.setTieOrder(TieOrder.TIMESTAMP);
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(4);
+  }
+
+  @Test
   void secondTopicStopsOnlyItsOwnNodeAndTheFirstAdoptsTimestampsWhileItRuns() {
     MemoryTopic first = topic;
     TopicIngester running = runNode("first");
@@ -602,7 +620,7 @@ class RecordOrderTest extends IngestFixture {
     byte[] stored = MessageCodec.encode(Arrays.asList(7, 0, 5, 6, 2, true, 9, null));
 
     assertThat(MessageCodec.decode(stored, KafkaResumeState.Partition.class))
-        .isEqualTo(new KafkaResumeState.Partition(7, 0, 5, 6, 2, true, 9, null, 0, null));
+        .isEqualTo(new KafkaResumeState.Partition(7, 0, 5, 6, 2, true, 9, null, 0, null, null));
   }
 
   /** A supervisor restarts the node, which must stop again. */

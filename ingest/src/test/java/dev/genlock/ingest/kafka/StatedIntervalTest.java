@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.TieOrder;
+import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.LogTruncation;
 import java.time.Duration;
@@ -126,13 +127,27 @@ class StatedIntervalTest extends IngestFixture {
     }
     long lossMicros = nowMicros;
 
-    assertThatThrownBy(this::runNode).hasMessageContainingAll("truncated", "tie_order: timestamp");
-    assertThat(getCheckpoint().sinceMicros()).isGreaterThan(lossMicros);
-    generation.setTieOrder(TieOrder.TIMESTAMP);
     runNode();
 
     assertThat(generation.readValue("new0")).isEqualTo(4);
     assertLossAfter(lossMicros);
+  }
+
+  @Test
+  void rejectedRecordsAreReadAgainOnceTheDecodingOptionsChange() {
+    sendRow("a", START_MICROS - 1000, 1);
+    String row = "{\"id\": \"a\", \"time\": %d, \"value\": 2, \"added\": 0}";
+    topic.append(0, START_MILLIS, "a", row.formatted(START_MILLIS));
+    sendRow("b", START_MICROS, 3);
+    runNode();
+    runNode();
+    assertThat(metrics.rejectedRecords().count()).isEqualTo(1);
+
+    epochUnit = EpochUnit.MS;
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(2);
+    assertComplete();
   }
 
   @Test
@@ -298,11 +313,13 @@ class StatedIntervalTest extends IngestFixture {
                     large,
                     new RejectionCounts(large, large, large, large),
                     large,
+                    large,
                     new LogTruncation(large, Integer.MAX_VALUE))),
             new KafkaResumeState.Interval(large, large, large, null, large),
             large,
             TieOrder.OFFSET,
-            0);
+            0,
+            createSettings("kafka").describeDecodingOptions());
 
     assertThat(state.encode().length).isLessThan(512 << 10);
     assertThat(KafkaResumeState.decode(state.encode())).isEqualTo(state);
