@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins lookups to what one source served at their times, according to a history node's files. */
 final class RecordedJoin {
   private final SourceDefinition source;
-  private final Map<Source, SourceTimeline> timelinesBySource = new IdentityHashMap<>();
+  private final IdentityHashMap<Source, SourceTimeline> timelinesBySource = new IdentityHashMap<>();
   private final SourceTimeline[] timelines;
   private final KeyTimeline[] keys;
   private final IntToLongFunction getTimeMicros;

@@ -142,8 +142,9 @@ public final class SkewCheck {
   }
 
   /** The items whose source the history lacks are unchecked. */
-  private Map<Source, List<Item>> groupBySource(Map<ServedView, List<Item>> itemsByView) {
-    Map<Source, List<Item>> itemsBySource = new IdentityHashMap<>();
+  private IdentityHashMap<Source, List<Item>> groupBySource(
+      Map<ServedView, List<Item>> itemsByView) {
+    IdentityHashMap<Source, List<Item>> itemsBySource = new IdentityHashMap<>();
     itemsByView.forEach(
         (view, items) -> {
           AcceptedGeneration generation = getGeneration(view);
