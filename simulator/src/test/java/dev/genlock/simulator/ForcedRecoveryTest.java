@@ -1,10 +1,15 @@
 package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.SourceWriter;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.CacheMode;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.DefinitionFile;
 import dev.genlock.protocol.admin.ErasureReply;
@@ -18,10 +23,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovers every shard from the disk of a node that has missed entries. */
 class ForcedRecoveryTest {
   private static final int KEY_COUNT = 20_000;
+  private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long OUTAGE_NANOS = 20_000_000_000L;
   private static final String DEFINITIONS =
       """
@@ -89,7 +97,76 @@ class ForcedRecoveryTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void diskFromBeforeTheRecoveryReplacesNoLaterWrite(int storeIndex) {
+    SimulatedStoreServer copied = cluster.storeServers.get(storeIndex);
+    recoverFromOutdatedReplica(
+        store -> {
+          store.crash(false, OUTAGE_NANOS);
+          store.copyDisk();
+        });
+
+    cluster.storeServers.forEach(store -> store.crash(false, SECOND_NANOS));
+    copied.replaceDisk(false);
+    fixture.runForSeconds(20);
+    assertTotalIs(500);
+    writeTotal(600);
+    cluster.storeServers.stream()
+        .filter(store -> !store.equals(copied))
+        .forEach(store -> store.crash(false, SECOND_NANOS));
+    fixture.runForSeconds(20);
+
+    assertTotalIs(600);
+  }
+
+  @Test
+  void cacheThatRestartsBeforeItsRowsAreSavedLeavesTheShardUnavailable() {
+    writeRows(KEY_COUNT);
+    cluster.addStoreServer();
+    fixture.callAdmin(new AdminRequest.PinKeyspace(1, new Keyspace.Pin(1, CacheMode.ALL_NODES)));
+    fixture.runForSeconds(40);
+    FeatureReader reader = fixture.awaitResult(fixture.client.openViewReaderAsync("spending", 1));
+    Roster roster = cluster.getImage().rosters().firstEntry().getValue();
+    SimulatedStoreServer cache = null;
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      if (roster.findVoter(store.getHost().getName()) == null) {
+        cache = store;
+      } else {
+        store.crash(true, SECOND_NANOS);
+        store.replaceDisk(true);
+      }
+    }
+    fixture.runForSeconds(15);
+
+    cache.getDisk().stall(3 * SECOND_NANOS);
+    var recovery = fixture.client.callAdminAsync(new AdminRequest.RecoverShard(roster.shardId()));
+    fixture.runForSeconds(2);
+    assertThat(cluster.getImage().rosters().get(roster.shardId()).forcedRecoveryEpoch())
+        .isPositive();
+    cache.crash(true, SECOND_NANOS);
+    fixture.runForSeconds(20);
+
+    assertThat(recovery).isCompletedExceptionally();
+    assertThat(recovery.exceptionNow()).hasMessageContaining("before it had saved shard");
+    assertThatThrownBy(() -> fixture.awaitResult(reader.getVectorAsync(Map.of("id", 0))))
+        .hasCauseInstanceOf(GenlockException.class);
+    assertThat(fixture.callAdmin(new AdminRequest.RecoverShard(roster.shardId())).warnings())
+        .anyMatch(warning -> warning.contains("restarts empty"));
+    writeTotal(500);
+    assertTotalIs(500);
+  }
+
   private void assertWriteSurvivesReturn(Consumer<SimulatedStoreServer> interruptStore) {
+    recoverFromOutdatedReplica(interruptStore);
+    cluster.storeServers.getFirst().getHost().stopProcess(false);
+    fixture.runForSeconds(5);
+
+    assertTotalIs(500);
+  }
+
+  /** Recovers from the first node, writes the total 500, and waits until the others have it. */
+  private void recoverFromOutdatedReplica(Consumer<SimulatedStoreServer> interruptStore) {
     writeRows(10);
     List<SimulatedStoreServer> stores = cluster.storeServers;
     stores.getFirst().getHost().stopProcess(false);
@@ -108,12 +185,12 @@ class ForcedRecoveryTest {
     fixture.runForSeconds(40);
     assertThat(cluster.getImage().rosters().values())
         .allMatch(roster -> roster.durable().size() == 3);
-    stores.getFirst().getHost().stopProcess(false);
-    fixture.runForSeconds(5);
+  }
 
+  private void assertTotalIs(double expectedTotal) {
     FeatureReader reader = fixture.awaitResult(fixture.client.openViewReaderAsync("spending", 1));
     assertThat(fixture.awaitResult(reader.getVectorAsync(Map.of("id", 0))).getDouble(0))
-        .isEqualTo(500);
+        .isEqualTo(expectedTotal);
     assertThat(fixture.scheduler.getFailure()).isNull();
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     or 0
  * @param delayedReaders null unless the shard is delayed, which never changes. The target's caches
  *     are then delayed replicas, for which no commit waits, and this lists those that clients use.
+ * @param recoveryStart null unless a recovery of release 0.4.1 or later may have lost entries
  */
 public record Roster(
     int shardId,
@@ -37,7 +38,8 @@ public record Roster(
     List<Departing> departing,
     Target target,
     long forcedRecoveryEpoch,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reader> delayedReaders) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reader> delayedReaders,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RecoveryStart recoveryStart) {
 
   /** Creates the roster of a shard that is not delayed and has lost no entry. */
   public Roster(
@@ -65,6 +67,7 @@ public record Roster(
         departing,
         target,
         0,
+        null,
         null);
   }
 
@@ -88,6 +91,14 @@ public record Roster(
 
   /** A reader that was removed at {@code epoch}. */
   public record Departing(String nodeId, long incarnation, long epoch) {}
+
+  /**
+   * Where the log continues after a forced recovery.
+   *
+   * @param term the recovery's own, which is above that of every discarded entry
+   * @param index the last index of the replica that the recovery has chosen
+   */
+  public record RecoveryStart(long term, long index) {}
 
   /** The desired members by node id. {@code caches} and {@code voters} are disjoint. */
   public record Target(String primary, List<String> voters, List<String> caches) {
@@ -137,6 +148,17 @@ public record Roster(
   /** Returns whether the target names the node, and it answers no reads yet. */
   public boolean isJoining(String nodeId) {
     return target.contains(nodeId) && findReader(nodeId) == null && !hasDelayedReader(nodeId);
+  }
+
+  /**
+   * Returns whether a durable member's log, which ends as given, cannot continue the last forced
+   * recovery: it may hold discarded entries, or lack those that the recovery has kept. The chosen
+   * replica stays the only voter until an entry of a later term has committed.
+   */
+  public boolean precedesRecovery(long lastTerm, long lastIndex) {
+    return recoveryStart != null
+        && lastTerm < recoveryStart.term
+        && (voters.size() > 1 || lastIndex < recoveryStart.index);
   }
 
   public int getMajority() {
@@ -189,7 +211,8 @@ public record Roster(
         newDeparting,
         target.withCaches(newCaches),
         forcedRecoveryEpoch,
-        isDelayed() ? newDelayedReaders : null);
+        isDelayed() ? newDelayedReaders : null,
+        recoveryStart);
   }
 
   private static <T> List<T> sortIfNeeded(List<T> elements, Comparator<T> order) {

@@ -51,9 +51,11 @@ public interface CommandHost {
    * losing acknowledged writes.
    *
    * @param recoveryReplica the process to continue from, or null to choose one by the roster alone
+   * @param lastIndex the end of that process's log, without which the shard stays unavailable
    * @throws GenlockException if the shard is unknown or has a live primary
    */
-  void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader recoveryReplica);
+  void forceRecovery(
+      ImageEditor editor, int shardId, Roster.@Nullable Reader recoveryReplica, long lastIndex);
 
   /** Applies a step that the planner has checked. */
   void applyReshardStep(ImageEditor editor, ReshardStep step);

@@ -100,7 +100,8 @@ public final class ShardAllocator {
               List.of(),
               target,
               0,
-              isDelayed ? List.of() : null));
+              isDelayed ? List.of() : null,
+              null));
       shardIds.add(shardId);
     }
     return List.copyOf(shardIds);

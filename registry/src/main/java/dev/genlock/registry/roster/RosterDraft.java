@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A roster under change. {@link #build} sorts the members and raises the version. */
 public final class RosterDraft {
@@ -14,6 +15,7 @@ public final class RosterDraft {
   final List<String> durable;
   final List<Roster.Departing> departing;
   long forcedRecoveryEpoch;
+  Roster.@Nullable RecoveryStart recoveryStart;
   final List<Roster.Reader> delayedReaders;
   private final List<Roster.Reader> readers;
   private long term;
@@ -32,6 +34,7 @@ public final class RosterDraft {
     recovering = roster.recovering();
     target = roster.target();
     forcedRecoveryEpoch = roster.forcedRecoveryEpoch();
+    recoveryStart = roster.recoveryStart();
     delayedReaders = new ArrayList<>(roster.listDelayedReaders());
   }
 
@@ -101,7 +104,8 @@ public final class RosterDraft {
         forcedRecoveryEpoch,
         original.isDelayed()
             ? delayedReaders.stream().filter(this::isDelayedReplica).toList()
-            : null);
+            : null,
+        recoveryStart);
   }
 
   private boolean isDelayedReplica(Roster.Reader process) {

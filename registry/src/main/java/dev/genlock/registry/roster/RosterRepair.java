@@ -108,9 +108,9 @@ public final class RosterRepair {
   /**
    * Starts cold recovery with one voter: {@code process}, else an intact durable replica, else a
    * replica that had fallen behind, else any live node of the target. The primary then adds the
-   * other voters again.
+   * other voters again. {@code lastIndex} is the end of the log of {@code process}, or 0.
    */
-  public void forceRecovery(int shardId, Roster.@Nullable Reader process) {
+  public void forceRecovery(int shardId, Roster.@Nullable Reader process, long lastIndex) {
     Roster roster = editor.rosters.find(shardId);
     if (roster == null) {
       throw new GenlockException(ErrorCode.NOT_FOUND, "shard " + shardId + " does not exist");
@@ -173,6 +173,7 @@ public final class RosterRepair {
     draft.setReaders(List.of(), editor.getNextEpoch());
     draft.startTerm(recoveryReplica.id(), true);
     draft.forcedRecoveryEpoch = editor.getNextEpoch();
+    draft.recoveryStart = new Roster.RecoveryStart(roster.term() + 1, lastIndex);
     draft.delayedReaders.clear();
     editor.rosters.put(draft.build());
   }

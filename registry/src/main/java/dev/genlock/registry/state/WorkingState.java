@@ -64,9 +64,9 @@ public final class WorkingState implements CommandHost {
 
   @Override
   public void forceRecovery(
-      ImageEditor editor, int shardId, Roster.@Nullable Reader recoveryReplica) {
+      ImageEditor editor, int shardId, Roster.@Nullable Reader recoveryReplica, long lastIndex) {
     DelegateTerms.markVotersStopped(editor, shardId);
-    new RosterRepair(editor).forceRecovery(shardId, recoveryReplica);
+    new RosterRepair(editor).forceRecovery(shardId, recoveryReplica, lastIndex);
   }
 
   @Override

@@ -336,7 +336,8 @@ final class FakeHost implements CatalogHost, CommandHost {
   }
 
   @Override
-  public void forceRecovery(ImageEditor editor, int shardId, Roster.Reader recoveryReplica) {
+  public void forceRecovery(
+      ImageEditor editor, int shardId, Roster.Reader recoveryReplica, long lastIndex) {
     editor.requireNewEpoch();
   }
 

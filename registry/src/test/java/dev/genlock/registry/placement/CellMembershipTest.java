@@ -63,7 +63,8 @@ class CellMembershipTest {
             List.of(),
             new Roster.Target("voter", List.of(), nodes.stream().map(NodeInfo::id).toList()),
             0,
-            nodes.stream().map(node -> new Roster.Reader(node.id(), 1)).toList());
+            nodes.stream().map(node -> new Roster.Reader(node.id(), 1)).toList(),
+            null);
     List<String> memberIds =
         CellMembership.draftCells(editor.toImage(), nodes, List.of(roster)).stream()
             .flatMap(cell -> cell.nodeIds.stream())

@@ -240,7 +240,7 @@ class RosterChangeTest {
   }
 
   private void forceRecovery() {
-    registry.runCommand((host, editor) -> host.forceRecovery(editor, 1, null));
+    registry.runCommand((host, editor) -> host.forceRecovery(editor, 1, null, 0));
   }
 
   private void propose(

@@ -88,7 +88,7 @@ final class Checkpointer {
         continue;
       }
       ShardLog log = replica.getLog();
-      boolean isUrgent = urgentShardIds.remove(shardId);
+      boolean isUrgent = urgentShardIds.remove(shardId) || log.needsFirstCheckpoint();
       if (!log.hasCommitsSinceCheckpoint() && !log.hasReplaceableDamage()) {
         log.moveUncommittedEntries();
       } else if (diskShare.tryReserveSpace(

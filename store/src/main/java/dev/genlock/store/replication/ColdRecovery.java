@@ -17,7 +17,8 @@ import java.util.TreeMap;
  *
  * <p>It fences the durable members at the new term and takes the highest log among at least a
  * majority-sized subset, of which one must carry its recorded disk id. Every intact durable disk
- * holds every committed entry, so this tolerates one old or empty disk.
+ * holds every committed entry, so this tolerates one old or empty disk. A log from before a forced
+ * recovery never wins, so the shard then waits for another disk or another such recovery.
  */
 final class ColdRecovery implements ReplicaRole {
   private static final int RETRY_TICKS = 2;
@@ -86,7 +87,7 @@ final class ColdRecovery implements ReplicaRole {
     }
     if (current.size() >= roster.getMajority()
         && (current.size() == roster.durable().size() || tickCount > GRACE_TICKS)
-        && current.stream().anyMatch(this::hasRecordedDisk)) {
+        && current.stream().anyMatch(this::mayHoldAllCommits)) {
       proposePrimary(
           Collections.max(
               current,
@@ -96,6 +97,11 @@ final class ColdRecovery implements ReplicaRole {
                   .thenComparing(
                       candidate -> candidate.process.nodeId().equals(roster.target().primary()))));
     }
+  }
+
+  private boolean mayHoldAllCommits(Candidate candidate) {
+    return hasRecordedDisk(candidate)
+        && !roster.precedesRecovery(candidate.log.lastTerm(), candidate.log.lastIndex());
   }
 
   private boolean hasRecordedDisk(Candidate candidate) {

@@ -191,7 +191,9 @@ public final class ReplicaSet {
       context.session.renewSoon();
       return;
     }
-    if (replica.mayHaveDiverged()) {
+    // Cold recovery only compares the ends of the logs.
+    if (replica.mayHaveDiverged()
+        && !(message instanceof PeerMessage.LogQuery || message instanceof PeerMessage.LogReply)) {
       // The log is kept until a primary can replace it, because another recovery may need it.
       if (mayServe(roster) || !sender.nodeId().equals(roster.primary())) {
         return;

@@ -67,8 +67,11 @@ final class RosterProposer {
       return;
     }
     // A handover before the term's first commit would end the witnesses' proof for rows in flight.
-    // That commit waits for the departing readers anyway.
-    if (decidedIndex == 0 && !roster.departing().isEmpty()) {
+    // That commit waits for the departing readers anyway. After a forced recovery, only a committed
+    // entry of a new term distinguishes the logs of further voters from discarded ones.
+    if (decidedIndex == 0
+        && (!roster.departing().isEmpty()
+            || (roster.recoveryStart() != null && roster.voters().size() == 1))) {
       return;
     }
     List<RosterChange.Joiner> readyJoiners =

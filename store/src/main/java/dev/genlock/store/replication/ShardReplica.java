@@ -271,7 +271,8 @@ public final class ShardReplica {
 
   /**
    * Returns whether the log may hold entries that a forced recovery has discarded. Indexes cannot
-   * show that, because they are issued again. Only a durable member is known to have joined since.
+   * show that, because they are issued again. Only a durable member whose disk does not precede the
+   * recovery is known to have joined since.
    */
   boolean mayHaveDiverged() {
     return mayHaveDiverged;
@@ -282,7 +283,8 @@ public final class ShardReplica {
       String nodeId = context.session.getSelf().nodeId();
       boolean isDurable =
           newRoster.durable().contains(nodeId)
-              && newRoster.voters().contains(new Roster.Voter(nodeId, context.disk.getDiskId()));
+              && newRoster.voters().contains(new Roster.Voter(nodeId, context.disk.getDiskId()))
+              && !newRoster.precedesRecovery(log.getLastTerm(), log.getLastIndex());
       mayHaveDiverged = !isDurable && (roster != null || log.getLastIndex() > 0);
     }
     roster = newRoster;
@@ -344,7 +346,8 @@ public final class ShardReplica {
   void tick(Set<String> suspects) {
     readBarrier.tick();
     // A recovery must not end before the state of the recovery replica is on disk.
-    if (!log.needsFirstCheckpoint()) {
+    if (!log.needsFirstCheckpoint()
+        && !(role instanceof ColdRecovery && log.getStoredIndex() < log.getLastIndex())) {
       role.tick(suspects);
     }
     snapshotDonor.tick();

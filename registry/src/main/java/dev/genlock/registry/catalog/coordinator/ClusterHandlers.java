@@ -1,5 +1,10 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -22,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that change nodes, shards and the cluster version. */
 final class ClusterHandlers {
+  private static final long RECOVERY_POLL_INTERVAL_NANOS = 100_000_000;
+
   private ClusterHandlers() {}
 
   static List<RequestHandler<?>> createHandlers() {
@@ -46,7 +53,8 @@ final class ClusterHandlers {
                 AdminRequest.RecoverShard.class,
                 Trait.ALLOWED_DURING_RESTORE,
                 Trait.MEMBERSHIP_OPERATION)
-            .setPreparation(ClusterHandlers::prepareRecovery),
+            .setPreparation(ClusterHandlers::prepareRecovery)
+            .setReplyRebuilder(ClusterHandlers::awaitSavedReplica),
         RequestHandler.forChange(
                 AdminRequest.ReshardKeyspace.class,
                 Trait.ALLOWED_DURING_RESTORE,
@@ -104,7 +112,36 @@ final class ClusterHandlers {
         .thenCompose(_ -> RecoveryReplicaQuery.run(context.leader, request.shardId()))
         .thenCompose(
             recoveryReplica ->
-                context.commitAction(command -> recoverShard(command, request, recoveryReplica)));
+                context.commitAction(command -> recoverShard(command, request, recoveryReplica)))
+        .thenCompose(reply -> awaitSavedReplica(request, context, reply));
+  }
+
+  /** A cache has the rows that {@code reply} names as kept only in memory, until it leads. */
+  private static CompletableFuture<byte[]> awaitSavedReplica(
+      AdminRequest.RecoverShard request, RequestContext context, byte[] reply) {
+    ClusterImage image = context.leader.host.getImage();
+    Roster roster = image.rosters().get(request.shardId());
+    if (context.options.dryRun()
+        || roster == null
+        || roster.recoveryStart() == null
+        || !roster.recovering()
+        || roster.voters().size() > 1) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    NodeInfo node = image.nodes().get(roster.primary());
+    if (node == null || !node.live() || node.incarnation() > roster.forcedRecoveryEpoch()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          ("store node %s failed before it had saved shard %d. Start it. If the shard then stays"
+                  + " unavailable, run the command again with a new idempotency key or none; it"
+                  + " states what is lost")
+              .formatted(roster.primary(), roster.shardId()));
+    }
+    return context
+        .services
+        .monitor
+        .awaitDelay(RECOVERY_POLL_INTERVAL_NANOS)
+        .thenCompose(_ -> awaitSavedReplica(request, context, reply));
   }
 
   /** Without a {@code recoveryReplica}, the shard restarts empty. */
@@ -117,7 +154,10 @@ final class ClusterHandlers {
     List<String> losses = List.of();
     if (!ReshardManager.abandonShard(editor, shardId)) {
       command.host.forceRecovery(
-          editor.image, shardId, recoveryReplica == null ? null : recoveryReplica.process());
+          editor.image,
+          shardId,
+          recoveryReplica == null ? null : recoveryReplica.process(),
+          recoveryReplica == null ? 0 : recoveryReplica.report().lastIndex());
       losses =
           ShardRecoveryManager.recordLosses(
               editor, shardId, recoveryReplica, request.discardUntrackedRows());

@@ -23,7 +23,7 @@ final class ManifestHandlers {
                     registerManifest(
                         context, editor -> ManifestManager.buildManifest(editor, request)))
             .setReplyRebuilder(
-                (request, context) ->
+                (request, context, _) ->
                     context
                         .runOnCurrentState(editor -> ManifestManager.computeId(editor, request))
                         .thenCompose(id -> encodeManifest(context, id))),
@@ -34,7 +34,7 @@ final class ManifestHandlers {
                         context,
                         editor -> ManifestManager.importManifest(editor, request.manifest())))
             .setReplyRebuilder(
-                (request, context) -> encodeManifest(context, request.manifest().id())),
+                (request, context, _) -> encodeManifest(context, request.manifest().id())),
         RequestHandler.forAsyncQuery(
             AdminRequest.GetManifest.class,
             (request, context) -> encodeManifest(context, request.manifestId())));

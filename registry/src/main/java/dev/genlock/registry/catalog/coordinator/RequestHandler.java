@@ -58,7 +58,7 @@ final class RequestHandler<R extends AdminRequest<?>> {
 
   /** Yields the caller's reply, for a request whose command saves another one under its key. */
   interface ReplyRebuilder<R> {
-    CompletableFuture<byte[]> rebuildReply(R request, RequestContext context);
+    CompletableFuture<byte[]> rebuildReply(R request, RequestContext context, byte[] savedReply);
   }
 
   private final Class<R> type;
@@ -162,6 +162,6 @@ final class RequestHandler<R extends AdminRequest<?>> {
   CompletableFuture<byte[]> convertSavedReply(RequestContext context, byte[] savedReply) {
     return replyRebuilder == null
         ? CompletableFuture.completedFuture(savedReply)
-        : replyRebuilder.rebuildReply(type.cast(context.request), context);
+        : replyRebuilder.rebuildReply(type.cast(context.request), context, savedReply);
   }
 }
