@@ -26,6 +26,9 @@ public final class EventInputs {
 
   private final int[] filterColumns;
 
+  /** By feature: what is added to a float. 0.0 turns -0.0 into 0.0, and -0.0 changes nothing. */
+  private final double[] zeros;
+
   /** Null if the inputs are read from the given row itself. */
   private final @Nullable ViewProjector projector;
 
@@ -40,9 +43,11 @@ public final class EventInputs {
     int featureCount = view.getOutputLayout().getColumnCount();
     expressionColumns = new int[featureCount];
     filterColumns = new int[featureCount];
+    zeros = new double[featureCount];
     for (int feature = 0; feature < featureCount; feature++) {
       int expression = view.inputs.getExpressionIndex(feature);
       int filter = view.inputs.getFilterIndex(feature);
+      zeros[feature] = view.inputs.hasOneZero(feature) ? 0.0 : -0.0;
       expressionColumns[feature] = expression == NONE ? NONE : columns[expression];
       filterColumns[feature] = filter == NONE ? NONE : columns[filter];
     }
@@ -118,9 +123,9 @@ public final class EventInputs {
     }
     ValueType type = layout.getType(column);
     return switch (type) {
-      case FLOAT64 -> event.setDouble(layout.getDouble(row, offset, column));
+      case FLOAT64 -> event.setDouble(layout.getDouble(row, offset, column) + zeros[featureIndex]);
       case INT64, TIMESTAMP -> event.setLong(layout.getLong(row, offset, column));
-      case FLOAT32 -> event.setDouble(layout.getFloat(row, offset, column));
+      case FLOAT32 -> event.setDouble(layout.getFloat(row, offset, column) + zeros[featureIndex]);
       case INT32 -> event.setLong(layout.getInt(row, offset, column));
       case BOOL -> event.setLong(layout.getBoolean(row, offset, column) ? 1 : 0);
       default ->

@@ -1,5 +1,6 @@
 package dev.genlock.transform;
 
+import dev.genlock.core.definition.AggregateFunction;
 import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.SourceDefinition;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The distinct expressions and filters of an aggregate view, which are computed for each event like
@@ -30,6 +32,14 @@ public final class AggregateInputs {
           ValueType.BYTES,
           ValueType.TIMESTAMP);
 
+  private static final Set<AggregateFunction> DISTINCT_FUNCTIONS =
+      Set.of(
+          AggregateFunction.DISTINCT_COUNT,
+          AggregateFunction.APPROX_DISTINCT,
+          AggregateFunction.LAST_DISTINCT,
+          AggregateFunction.TOP_K);
+  private static final Set<ValueType> FLOAT_TYPES = Set.of(ValueType.FLOAT32, ValueType.FLOAT64);
+
   private final ViewDefinition view;
   private final Scope scope;
   private final List<FeatureDefinition> inputs = new ArrayList<>();
@@ -37,6 +47,7 @@ public final class AggregateInputs {
   private final Map<List<Object>, Integer> indexesByIdentity = new HashMap<>();
   private final int[] expressionIndexes;
   private final int[] filterIndexes;
+  private final BitSet featuresWithOneZero = new BitSet();
 
   /** {@code defaultDialect} applies to the features that state none. */
   AggregateInputs(ViewDefinition view, int defaultDialect) {
@@ -53,6 +64,12 @@ public final class AggregateInputs {
             expression == null
                 ? NONE
                 : addInput(feature, expression, inferType(feature, dialect), dialect);
+        featuresWithOneZero.set(
+            index,
+            dialect >= Dialects.MISSING_KEYS_AND_ZEROS
+                && expression != null
+                && DISTINCT_FUNCTIONS.contains(feature.requireAggregation().function())
+                && FLOAT_TYPES.contains(inputs.get(expressionIndexes[index]).type()));
         String filter = feature.requireAggregation().filter();
         filterIndexes[index] =
             filter == null ? NONE : addInput(feature, filter, ValueType.BOOL, dialect);
@@ -81,6 +98,11 @@ public final class AggregateInputs {
   /** Returns the index of the input that is the feature's filter, or {@link #NONE}. */
   public int getFilterIndex(int featureIndex) {
     return filterIndexes[featureIndex];
+  }
+
+  /** Returns whether the feature takes an input of -0.0 as 0.0. */
+  public boolean hasOneZero(int featureIndex) {
+    return featuresWithOneZero.get(featureIndex);
   }
 
   /** Returns the inputs that {@code features} use, or the first input if they use none. */

@@ -27,6 +27,8 @@ import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Type-checks one feature against its {@link Scope} and plans its evaluation. */
@@ -89,7 +91,8 @@ final class FeatureCompiler {
           CelEnvironment.RUNTIME.createProgram(expression.ast()),
           CostPlan.create(expression.ast()),
           expression.variables(),
-          expression.requiredColumns());
+          expression.requiredColumns(),
+          expression.dialect() >= Dialects.MISSING_KEYS_AND_ZEROS);
     } catch (CelEvaluationException e) {
       throw invalidArgument(String.valueOf(e.getMessage()));
     }
@@ -154,11 +157,24 @@ final class FeatureCompiler {
           corrected.ast(),
           variables,
           rewriter.getRequiredColumns(),
-          Math.max(corrected.dialect(), rewriter.getUsedDialect()),
+          dialect >= Dialects.MISSING_KEYS_AND_ZEROS && mayMissKeyAfterNull(nodes, rewriter)
+              ? Dialects.MISSING_KEYS_AND_ZEROS
+              : Math.max(corrected.dialect(), rewriter.getUsedDialect()),
           nodes.size());
     } catch (CelValidationException e) {
       throw invalidArgument(describeIssue(scope, e.getErrors().get(0)));
     }
+  }
+
+  /** Returns whether the expression can pass over a null with && or ||, and then read a map. */
+  private static boolean mayMissKeyAfterNull(List<CelExpr> nodes, NullRewriter rewriter) {
+    Set<String> functions =
+        nodes.stream().map(node -> node.callOrDefault().function()).collect(Collectors.toSet());
+    Set<Kind> kinds = nodes.stream().map(CelExpr::getKind).collect(Collectors.toSet());
+    return kinds.contains(Kind.MAP)
+        && (functions.contains("_[_]") || kinds.contains(Kind.SELECT))
+        && (functions.contains("_&&_") || functions.contains("_||_"))
+        && rewriter.readsOptionalColumn();
   }
 
   private static boolean isEmptyLiteral(CelExpr expr) {

@@ -45,11 +45,16 @@ sealed interface FeatureProgram {
       long[] code, Map<String, Variable> variables, int nodeCount, boolean callsFunctions)
       implements FeatureProgram {}
 
-  /** The CEL runtime evaluates the feature. */
+  /**
+   * The CEL runtime evaluates the feature.
+   *
+   * @param reportsMissingKeys whether a missing map key is an error also after a null was read
+   */
   record Interpreted(
       CelRuntime.Program program,
       CostPlan costPlan,
       Map<String, Variable> variables,
-      int[] requiredColumns)
+      int[] requiredColumns,
+      boolean reportsMissingKeys)
       implements FeatureProgram {}
 }

@@ -78,6 +78,19 @@ final class NullRewriter {
             : Dialects.DISTINCT_COLUMN_NAMES);
   }
 
+  /** Returns whether the value of a column is read, whose null need not make the result null. */
+  boolean readsOptionalColumn() {
+    return variables.values().stream()
+        .anyMatch(
+            variable ->
+                variable.kind() == Variable.Kind.COLUMN
+                    && !requiredColumns.contains(variable.column()));
+  }
+
+  static boolean isTypeName(String name) {
+    return TYPE_NAMES.contains(name);
+  }
+
   Map<String, Variable> getVariables() {
     return variables;
   }

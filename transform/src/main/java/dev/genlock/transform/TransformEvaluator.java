@@ -152,7 +152,9 @@ public final class TransformEvaluator {
       return;
     } catch (CelEvaluationException e) {
       // An expression can pass over a null column with && or ||, and then fail for another reason.
-      if (!resolver.hasReadNull() || e.getErrorCode() != CelErrorCode.ATTRIBUTE_NOT_FOUND) {
+      if (!resolver.hasReadNull()
+          || e.getErrorCode() != CelErrorCode.ATTRIBUTE_NOT_FOUND
+          || (expression.reportsMissingKeys() && isMissingKey(e))) {
         markError(feature);
       }
       return;
@@ -163,6 +165,12 @@ public final class TransformEvaluator {
     if (!(result instanceof NullValue)) {
       writer.setValue(feature, fromCelValue(result));
     }
+  }
+
+  /** CEL gives a missing map key the code and the exception class of an absent variable. */
+  private static boolean isMissingKey(CelEvaluationException error) {
+    return error.getCause() != null
+        && !String.valueOf(error.getCause().getMessage()).startsWith("No such attribute(s): ");
   }
 
   private boolean hasNull(int[] columns, byte[] row, int offset) {

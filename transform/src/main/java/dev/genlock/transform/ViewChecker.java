@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
+import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.FeatureView;
@@ -82,6 +83,38 @@ public final class ViewChecker {
         view.name(), view.request(), inputs, features, view.description(), view.owner());
   }
 
+  /**
+   * Returns the features of a stored {@code view} whose dialect turns a null column with the name
+   * of a type into a value. It checks only the features that name such a column.
+   */
+  public static List<String> findFeaturesWithLostNulls(ViewDefinition view) {
+    List<String> typeNames =
+        view.source().columns().stream()
+            .map(ColumnDefinition::name)
+            .filter(NullRewriter::isTypeName)
+            .toList();
+    if (typeNames.isEmpty() || view.isAggregate()) {
+      return List.of();
+    }
+    Scope scope = Scope.of(view.source());
+    return view.features().stream()
+        .filter(feature -> feature.getEffectiveDialect() < Dialects.DISTINCT_COLUMN_NAMES)
+        .filter(feature -> typeNames.stream().anyMatch(feature.toCanonicalExpression()::contains))
+        .filter(feature -> needsDistinctColumnNames(scope, feature))
+        .map(FeatureDefinition::name)
+        .toList();
+  }
+
+  private static boolean needsDistinctColumnNames(Scope scope, FeatureDefinition feature) {
+    try {
+      CheckedExpression expression =
+          FeatureCompiler.check(scope, feature, Dialects.DISTINCT_COLUMN_NAMES, Integer.MAX_VALUE);
+      return expression != null && expression.dialect() == Dialects.DISTINCT_COLUMN_NAMES;
+    } catch (GenlockException validOnlyInItsOwnDialect) {
+      return true;
+    }
+  }
+
   /** A feature gets the later of the dialects of its expression and its filter. */
   private static ViewDefinition checkAggregates(ViewDefinition view) {
     AggregateInputs inputs = new AggregateInputs(view, Dialects.LATEST);
@@ -94,7 +127,11 @@ public final class ViewChecker {
           feature.withStoredDialect(
               inputs.listInputs(features.size()).stream()
                   .mapToInt(index -> checkedInputs.get(index).getEffectiveDialect())
-                  .reduce(Dialects.FIRST, Math::max)));
+                  .reduce(
+                      inputs.hasOneZero(features.size())
+                          ? Dialects.MISSING_KEYS_AND_ZEROS
+                          : Dialects.FIRST,
+                      Math::max)));
     }
     return view.withFeatures(features);
   }

@@ -16,8 +16,10 @@ import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.definition.ViewDefinition;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -97,6 +99,8 @@ class DialectTest {
           vector in [[1.0]] || seconds in [0.0] -> bool -> 1
           vector in [[0.0]] -> bool -> 4
           math.cos(seconds) -> float64 -> 4
+          open ? {'a': 1}[cuisine] : 0 -> int64 -> 1
+          open || cents > 1 ? {'a': 1}[cuisine] : 0 -> int64 -> 5
           vector.dot(vector, vector) -> float64 -> 4
           """)
   void fingerprintChangesOnlyIfValuesCanDiffer(String expression, String type, int expected) {
@@ -160,6 +164,22 @@ class DialectTest {
   }
 
   @Test
+  void missingMapKeyAfterANullIsAnErrorFromDialect5On() {
+    FeatureDefinition feature =
+        FeatureDefinition.of(
+            "f", ValueType.INT64, "zero > 1 || cents > 1 ? {'car': 1}[cuisine] : 0");
+    Map<String, Object> values = new HashMap<>(VALUES);
+    String error = evaluate(admitFeature(feature), values);
+    values.put("zero", null);
+    String missing = evaluate(admitFeature(feature.withStoredDialect(4)), values);
+
+    assertThat(error).isNotEqualTo(missing);
+    assertThat(evaluate(admitFeature(feature), values)).isEqualTo(error);
+    values.put("cuisine", null);
+    assertThat(evaluate(admitFeature(feature), values)).isEqualTo(missing);
+  }
+
+  @Test
   void textOfADoubleIsThatOfJava19() {
     assertThat(evaluate(FeatureDefinition.of("f", ValueType.STRING, "string(2e23)"), VALUES))
         .isEqualTo("2.0E23");
@@ -185,9 +205,9 @@ class DialectTest {
   @Test
   void unknownDialectIsRefused() {
     FeatureDefinition feature =
-        FeatureDefinition.of("f", ValueType.INT64, "1").withStoredDialect(5);
+        FeatureDefinition.of("f", ValueType.INT64, "1").withStoredDialect(6);
     assertThatThrownBy(() -> TransformFixture.compile(feature))
-        .hasMessageContaining("view v, feature f: expression dialect 5 is unknown");
+        .hasMessageContaining("view v, feature f: expression dialect 6 is unknown");
   }
 
   private static FeatureDefinition admitFeature(FeatureDefinition feature) {

@@ -15,7 +15,10 @@ public final class Dialects {
   /** Adds the geo, vector and trigonometric functions. It is the first dialect of request views. */
   public static final int NUMERIC_FUNCTIONS = 4;
 
-  public static final int LATEST = NUMERIC_FUNCTIONS;
+  /** A missing map key is never taken for a null, and distinct values have only one zero. */
+  public static final int MISSING_KEYS_AND_ZEROS = 5;
+
+  public static final int LATEST = MISSING_KEYS_AND_ZEROS;
 
   private Dialects() {}
 

@@ -125,8 +125,8 @@ class ManifestTest {
     assertEquals("74710a23781507010944faeb9ba01eba", manifest.id());
     assertEquals(manifest, Manifest.fromJson(manifest.toJson()));
     assertRejected(
-        "dialect 5 is unknown",
-        () -> Manifest.fromJson(manifest.toJson().replace("\"dialect\" : 2", "\"dialect\" : 5")));
+        "dialect 6 is unknown",
+        () -> Manifest.fromJson(manifest.toJson().replace("\"dialect\" : 2", "\"dialect\" : 6")));
   }
 
   @Test

@@ -110,8 +110,29 @@ class DefinitionTest extends CatalogFixture {
     assertThat(apply(pinFirstDialect.apply(affected)).views().getFirst().generation()).isEqualTo(1);
     assertRefused(
             INVALID_ARGUMENT,
-            createApply(affected.replace("expression:", "dialect: 5, expression:")))
-        .contains("features.yaml", "dialect \"5\" is unknown");
+            createApply(affected.replace("expression:", "dialect: 6, expression:")))
+        .contains("features.yaml", "dialect \"6\" is unknown");
+  }
+
+  @Test
+  void statusNamesAGenerationWhoseDialectTurnsANullIntoAValue() {
+    String text =
+        formatSource("initial_load: none, max_lag: never", "type")
+            + """
+            views:
+              - {name: prep, source: stats, max_staleness: 2h, features: [
+                  {name: exact, type: bool, dialect: 2, expression: "type != 2.0"},
+                  {name: lossy, type: bool, dialect: 2, expression: "seconds > 1.0 && type != 2.0"}]}
+            """;
+    applyAndBackfill(text);
+    applyAndBackfill(text.replace("dialect: 2, ", ""));
+
+    assertThat(getStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("dialect of lossy in view prep@1");
+    call(new StopView("prep", 1, false));
+    assertThat(getStatus().warnings()).isEmpty();
   }
 
   @Test

@@ -23,6 +23,7 @@ import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.EventCoverage;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
@@ -148,6 +149,7 @@ final class StatusReporter {
         .keySet()
         .forEach(id -> warnings.add(gates.checkView(id).getFirst().message()));
     warnings.addAll(ReshardManager.describeCancellations(editor));
+    warnings.addAll(DefinitionManager.describeOutdatedDialects(editor));
     return warnings;
   }
 

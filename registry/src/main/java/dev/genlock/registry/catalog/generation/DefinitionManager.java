@@ -27,6 +27,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.GenerationRecord;
 import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.PackedValue;
+import dev.genlock.transform.ViewChecker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -330,6 +331,24 @@ public final class DefinitionManager {
         created ? List.copyOf(deploymentsByView.getOrDefault(name, Set.of())) : List.of(),
         created ? memory.addBackfill(view) : 0,
         definition.isAggregate() ? estimateCost(definition) : null);
+  }
+
+  /** Returns a warning for each maintained view generation that can serve a value for a null. */
+  public static List<String> describeOutdatedDialects(CatalogEditor editor) {
+    List<String> warnings = new ArrayList<>();
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      List<String> features =
+          view.state().isMaintained()
+              ? ViewChecker.findFeaturesWithLostNulls(view.definition())
+              : List.of();
+      if (!features.isEmpty()) {
+        warnings.add(
+            ("the dialect of %s in view %s turns a null column with the name of a type into a value;"
+                    + " apply the view without that dialect, promote the new generation and stop this one")
+                .formatted(Messages.formatList(features), editor.getViewName(view.id())));
+      }
+    }
+    return warnings;
   }
 
   private static DefinitionsReply.AggregateCost estimateCost(ViewDefinition view) {

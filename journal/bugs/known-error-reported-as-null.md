@@ -1,0 +1,13 @@
+# A missing map key gave `NULL` after the expression had passed over a null
+
+**Found by** the project itself, which listed it as a limit; an independent test reproduced it.
+
+**Symptom.** The feature was `NULL` instead of `TRANSFORM_ERROR`.
+
+**Cause.** CEL gives a missing key and an absent variable the same error code and exception class.
+
+**Fix.** From dialect 5 on, the evaluator tells them apart by the library's message. Only an expression with a map, an index and `&&` or `||` over an optional column gets that dialect.
+
+**Test.** `DialectTest.missingMapKeyAfterANullIsAnErrorFromDialect5On`, which also fails if the library changes that message.
+
+**Cost.** An unchanged file with such a feature creates a generation, unless it states `dialect: 4`.
