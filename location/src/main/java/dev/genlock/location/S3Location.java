@@ -220,6 +220,16 @@ public record S3Location(String bucket, String key) implements DataLocation {
   }
 
   @Override
+  public void writeBytes(byte[] content) throws IOException {
+    new S3Upload(this, /* isExclusive= */ false).uploadBytes(content);
+  }
+
+  @Override
+  public boolean createBytes(byte[] content) throws IOException {
+    return new S3Upload(this, /* isExclusive= */ true).uploadBytes(content);
+  }
+
+  @Override
   public void copyFrom(DataLocation original) throws IOException {
     if (original instanceof S3Location source
         && source.readHead().contentLength() <= MAX_COPY_BYTES) {

@@ -1,6 +1,7 @@
 package dev.genlock.location;
 
 import dev.genlock.location.DataLocation.FileProducer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,10 +22,11 @@ import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
-/** One write of an S3 object. An object of more than {@link #PART_BYTES} is sent in parts. */
+/** One write of an S3 object. A file of more than {@link #PART_BYTES} is sent in parts. */
 final class S3Upload {
   static final long PART_BYTES = 64L << 20;
   private static final int MAX_PART_COUNT = 10_000;
+  private static final String CONTENT_TYPE = "application/octet-stream";
   private static final String WRITE_ID_HEADER = "genlock-write-id";
 
   private final S3Location target;
@@ -36,25 +38,43 @@ final class S3Upload {
     this.ifNoneMatch = isExclusive ? "*" : null;
   }
 
+  private interface Transfer {
+    void run() throws IOException;
+  }
+
   /** Returns false if the upload is exclusive and another one has created the object. */
   boolean uploadFile(FileProducer producer) throws IOException {
     try (LocalFile file = LocalFile.createTemporary("upload")) {
       producer.produceFile(file.path());
-      try {
-        if (Files.size(file.path()) <= PART_BYTES) {
-          putObject(file.path());
-        } else {
-          uploadParts(file.path());
-        }
-        return true;
-      } catch (FileAlreadyExistsException e) {
-        // After a lost reply, the SDK's retry conflicts with this upload's own object.
-        return writeId.equals(target.readHead().metadata().get(WRITE_ID_HEADER));
-      }
+      return Files.size(file.path()) <= PART_BYTES
+          ? runTransfer(() -> putObject(RequestBody.fromFile(file.path())))
+          : runTransfer(() -> uploadParts(file.path()));
     }
   }
 
-  private void putObject(Path file) throws IOException {
+  /**
+   * Like {@link #uploadFile}, but in one request and without a local file, so a killed process
+   * leaves no copy of {@code content} behind.
+   */
+  boolean uploadBytes(byte[] content) throws IOException {
+    return runTransfer(
+        () ->
+            putObject(
+                RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(content), content.length, CONTENT_TYPE)));
+  }
+
+  private boolean runTransfer(Transfer transfer) throws IOException {
+    try {
+      transfer.run();
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      // After a lost reply, the SDK's retry conflicts with this upload's own object.
+      return writeId.equals(target.readHead().metadata().get(WRITE_ID_HEADER));
+    }
+  }
+
+  private void putObject(RequestBody body) throws IOException {
     call(
         client ->
             client.putObject(
@@ -65,7 +85,7 @@ final class S3Upload {
                         .metadata(Map.of(WRITE_ID_HEADER, writeId))
                         .ifNoneMatch(ifNoneMatch)
                         .overrideConfiguration(this::configureConnection),
-                file));
+                body));
   }
 
   /**
@@ -145,7 +165,7 @@ final class S3Upload {
 
   private static RequestBody createBody(Path file, long offset, long lengthBytes) {
     return RequestBody.fromContentProvider(
-        () -> openRange(file, offset, lengthBytes), lengthBytes, "application/octet-stream");
+        () -> openRange(file, offset, lengthBytes), lengthBytes, CONTENT_TYPE);
   }
 
   private static InputStream openRange(Path file, long offset, long lengthBytes) {

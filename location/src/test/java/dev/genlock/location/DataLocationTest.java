@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,5 +131,27 @@ class DataLocationTest {
   @ValueSource(strings = {"gs://bucket/a", "s3a://bucket/a", "file:///a", "hdfs:///a"})
   void otherSchemesAreRefused(String text) {
     assertThatThrownBy(() -> DataLocation.parse(text)).hasMessageContaining("unsupported scheme");
+  }
+
+  @Test
+  void bytesReachS3WithoutALocalCopy() throws IOException {
+    DataLocation root = createRoot(true);
+    Path eventFile = directory.resolve("writes.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+      recording.start();
+      root.resolve("written").writeBytes(new byte[11]);
+      assertThat(root.resolve("created").createBytes(new byte[12])).isTrue();
+      root.resolve("staged").writeFile(file -> Files.write(file, new byte[13]));
+      recording.stop();
+      recording.dump(eventFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(eventFile))
+        .filteredOn(event -> String.valueOf(event.getString("path")).contains("genlock-s3-"))
+        .map(event -> event.getLong("bytesWritten"))
+        .containsExactly(13L);
+    assertThat(root.resolve("created").createBytes(new byte[1])).isFalse();
+    assertThat(root.listFiles()).map(FileEntry::sizeBytes).containsExactly(12L, 13L, 11L);
   }
 }
