@@ -33,6 +33,9 @@ public record Block(int tag, long timeMicros, byte[] bytes) {
 
   /** Passes on the blocks of a file. */
   public static void decodeAll(byte[] file, Consumer<Block> consumer) throws IOException {
+    if (file.length == 0) {
+      return;
+    }
     try (DataInputStream input =
         new DataInputStream(
             new BufferedInputStream(

@@ -14,14 +14,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -116,21 +117,20 @@ public final class HistoryDirectory {
     try (InputStream input = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes))) {
       return MessageCodec.decodeVersioned(FORMAT_VERSION, input.readAllBytes(), HistoryIndex.class);
     } catch (IOException | GenlockException e) {
-      throw new IOException(file + " is not a history index of this release: " + e.getMessage(), e);
+      throw new IOException(
+          "%s is damaged, or from a later release: %s; deleting a damaged index returns to the one before it"
+              .formatted(file, e.getMessage()),
+          e);
     }
   }
 
   /** Returns false if an index has this number already. */
   public boolean createIndex(long number, HistoryIndex index) throws IOException {
-    return getIndexFile(number)
-        .createFile(
-            file -> {
-              try (OutputStream output =
-                  new ZstdOutputStreamNoFinalizer(Files.newOutputStream(file), 1)
-                      .setChecksum(true)) {
-                output.write(MessageCodec.encodeVersioned(FORMAT_VERSION, index));
-              }
-            });
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new ZstdOutputStreamNoFinalizer(bytes, 1).setChecksum(true)) {
+      output.write(MessageCodec.encodeVersioned(FORMAT_VERSION, index));
+    }
+    return getIndexFile(number).createBytes(bytes.toByteArray());
   }
 
   public void deleteIndex(long number) throws IOException {
@@ -164,11 +164,11 @@ public final class HistoryDirectory {
         file.level());
   }
 
-  public TableFile mergeFiles(String table, List<TableFile> files) throws IOException {
+  /** {@code contents} has what {@link #readFile} returned for each of {@code files}. */
+  public TableFile writeMergedFile(String table, List<TableFile> files, List<byte[]> contents)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    for (TableFile file : files) {
-      bytes.writeBytes(readFile(table, file));
-    }
+    contents.forEach(bytes::writeBytes);
     return writeFile(
         table,
         bytes.toByteArray(),
@@ -197,17 +197,35 @@ public final class HistoryDirectory {
     getTableFile(table, file.name()).deleteFile();
   }
 
+  /** Throws {@link DamagedFileException} only if a second read confirms the damage. */
   public byte[] readFile(String table, TableFile file) throws IOException {
     DataLocation location = getTableFile(table, file.name());
-    byte[] bytes = location.readBytes();
-    if (bytes.length != file.byteCount() || computeChecksum(bytes) != file.checksum()) {
-      throw new IOException(location + " is damaged: its size or checksum differs from the index");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      byte[] bytes = readBytes(location);
+      if (bytes.length == file.byteCount() && computeChecksum(bytes) == file.checksum()) {
+        return bytes;
+      }
     }
-    return bytes;
+    throw new DamagedFileException(location);
   }
 
-  /** Passes on, in order, the blocks of those files of a table that overlap a period. */
-  public void readBlocks(
+  /** The JDK's message for a failed read, such as "Input/output error", lacks the file's name. */
+  private static byte[] readBytes(DataLocation location) throws IOException {
+    try {
+      return location.readBytes();
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException("cannot read " + location + ": " + e, e);
+    }
+  }
+
+  /**
+   * Passes on, in order, the blocks of those files of a table that overlap a period.
+   *
+   * @return those of them that are lost, because an erasure has dropped them or they are missing
+   */
+  public List<TableFile> readBlocks(
       HistoryIndex index, String table, long minMicros, long maxMicros, Consumer<Block> consumer)
       throws IOException {
     List<TableFile> files =
@@ -221,13 +239,19 @@ public final class HistoryDirectory {
         lastFiles.put(file, readCurrentFile(table, file));
       }
     }
+    List<TableFile> lostFiles = new ArrayList<>();
     for (TableFile file : files) {
-      byte[] bytes = lastFiles.remove(file);
-      Block.decodeAll(bytes == null ? readCurrentFile(table, file) : bytes, consumer);
+      byte[] bytes =
+          lastFiles.containsKey(file) ? lastFiles.remove(file) : readCurrentFile(table, file);
+      if (bytes.length == 0) {
+        lostFiles.add(file);
+      }
+      Block.decodeAll(bytes, consumer);
     }
+    return lostFiles;
   }
 
-  /** Passes on the blocks of one file. */
+  /** Passes on the blocks of one file. A lost file has none. */
   public void readBlocks(String table, TableFile file, Consumer<Block> consumer)
       throws IOException {
     Block.decodeAll(readCurrentFile(table, file), consumer);
@@ -238,8 +262,11 @@ public final class HistoryDirectory {
     return files.reversed().stream().takeWhile(TableFile::isSmall).toList().reversed();
   }
 
-  /** Reads {@code file}, or what an erasure has left of it. */
+  /** Reads {@code file}, or what an erasure has left of it. Returns no bytes if it is lost. */
   private byte[] readCurrentFile(String table, TableFile file) throws IOException {
+    if (file.isDropped()) {
+      return new byte[0];
+    }
     try {
       return readFile(table, file);
     } catch (NoSuchFileException e) {
@@ -252,11 +279,13 @@ public final class HistoryDirectory {
                       new GenlockException(
                           ErrorCode.UNAVAILABLE,
                           "the history in " + root + " was rewritten during the read; repeat it"));
-      if (current.equals(file)) {
-        throw e;
-      }
-      return readCurrentFile(table, current);
+      return current.equals(file) ? new byte[0] : readCurrentFile(table, current);
     }
+  }
+
+  /** Returns the table of one of {@link #listTableFiles}. */
+  public static String getTableName(DataLocation file) {
+    return Objects.requireNonNull(file.getParent()).getName();
   }
 
   private DataLocation getTableFile(String table, String name) {

@@ -121,6 +121,15 @@ public record HistoryIndex(
       int level) {
     public static final int SMALL_BYTES = 4 << 20;
 
+    /** Returns what stands for this file once its content is given up. No file has its name. */
+    public TableFile toDropped() {
+      return new TableFile(id, name + ".dropped", 0, 0, minMicros, maxMicros, level);
+    }
+
+    public boolean isDropped() {
+      return byteCount == 0;
+    }
+
     /** Returns whether a merge may replace the file, if no larger one follows it. */
     public boolean isSmall() {
       return byteCount < SMALL_BYTES;

@@ -149,7 +149,12 @@ public final class FeatureLog {
                         .map(Manifest::fromJson)
                         .filter(manifest -> manifest.id().equals(id))
                         .findFirst()
-                        .orElseThrow()))
+                        .orElseThrow(
+                            () ->
+                                new GenlockException(
+                                    ErrorCode.NOT_FOUND,
+                                    "manifest %s is missing from %s/tables/%s; restore that directory from a copy"
+                                        .formatted(id, directory, Tables.MANIFESTS)))))
         .resolveRead(stored.read());
   }
 }

@@ -24,9 +24,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Applies erasures to the blocks of a history, by the rules of the store nodes. Not thread-safe.
- */
+/** Applies erasures to the blocks of a history, by the rules of the store nodes. Thread-safe. */
 final class ErasureFilter implements HistoryWriter.BlockFilter {
   private final ErasureIndex erasures;
   private final Map<List<EntityDefinition>, KeyCodec> keyCodecs = new HashMap<>();
@@ -36,14 +34,15 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
   }
 
   /** Returns whether an erasure after {@code epoch} may concern the table. */
-  boolean appliesToTable(List<Source> sources, String table, long epoch) {
+  synchronized boolean appliesToTable(List<Source> sources, String table, long epoch) {
     SourceDefinition source = findSource(sources, table);
     return source == null ? Tables.isLogTable(table) : erasures.hasErasuresAfter(source, epoch);
   }
 
   /** Returns the same instance of each block that does not change. */
   @Override
-  public List<Block> filterBlocks(List<Source> sources, String table, List<Block> blocks) {
+  public synchronized List<Block> filterBlocks(
+      List<Source> sources, String table, List<Block> blocks) {
     if (erasures.isEmpty() || !appliesToTable(sources, table, 0)) {
       return blocks;
     }

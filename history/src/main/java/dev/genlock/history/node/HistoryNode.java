@@ -43,6 +43,7 @@ public final class HistoryNode implements AutoCloseable {
   private final SourceCatalog catalog;
   private final TaskRunner runner;
   private final PollingTasks pollingTasks;
+  private final FileMaintainer maintainer;
   private final HistoryReporter reporter;
   private final List<Thread> threads = new ArrayList<>();
 
@@ -60,7 +61,9 @@ public final class HistoryNode implements AutoCloseable {
     catalog = new SourceCatalog(writer);
     runner = new TaskRunner(metrics);
     pollingTasks = new PollingTasks(runner, feed, catalog, writer, metrics);
-    reporter = new HistoryReporter(client, feed, writer, runner, output.toString(), url);
+    maintainer = new FileMaintainer(writer);
+    reporter =
+        new HistoryReporter(client, feed, writer, runner, maintainer, output.toString(), url);
   }
 
   /**
@@ -125,7 +128,6 @@ public final class HistoryNode implements AutoCloseable {
   }
 
   private void startTasks() {
-    FileMaintainer maintainer = new FileMaintainer(writer);
     threads.add(
         runner.startTask("following the sources", TaskRunner.POLL_INTERVAL, this::followSources));
     threads.add(
@@ -144,11 +146,7 @@ public final class HistoryNode implements AutoCloseable {
         runner.startTask(
             "maintaining the files",
             TaskRunner.POLL_INTERVAL,
-            () -> {
-              maintainer.purgeErasures(erasures);
-              maintainer.mergeSmallFiles();
-              maintainer.deleteUnusedFiles();
-            }));
+            () -> maintainer.maintainFiles(erasures)));
   }
 
   private void followSources() throws InterruptedException {

@@ -19,6 +19,7 @@ final class HistoryReporter {
   private final ClusterFeed feed;
   private final HistoryWriter writer;
   private final TaskRunner runner;
+  private final FileMaintainer maintainer;
   private final String location;
   private final URI url;
 
@@ -27,12 +28,14 @@ final class HistoryReporter {
       ClusterFeed feed,
       HistoryWriter writer,
       TaskRunner runner,
+      FileMaintainer maintainer,
       String location,
       URI url) {
     this.client = client;
     this.feed = feed;
     this.writer = writer;
     this.runner = runner;
+    this.maintainer = maintainer;
     this.location = location;
     this.url = url;
   }
@@ -49,6 +52,7 @@ final class HistoryReporter {
             failure ->
                 problems.add(
                     "the history node fails in " + failure.getKey() + ": " + failure.getValue()));
+    maintainer.listProblems().stream().limit(3).forEach(problems::add);
     var _ =
         feed.callAdmin(
             new AdminRequest.ReportHistoryNode(

@@ -8,6 +8,7 @@ import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.ShardStream;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.HistoryIndex.TableFile;
+import dev.genlock.history.file.Tables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,9 @@ final class HistoryWriter {
   private long indexNumber;
 
   private volatile HistoryIndex published;
+
+  /** By table, the latest time of a block in a file that is dropped or missing. */
+  private volatile Map<String, Long> lostUntilMicros = Map.of();
 
   /** Removes erased data from the blocks of a table. */
   interface BlockFilter {
@@ -145,6 +149,20 @@ final class HistoryWriter {
 
   HistoryIndex getPublishedIndex() {
     return published;
+  }
+
+  void setLostUntilMicros(Map<String, Long> microsByTable) {
+    lostUntilMicros = microsByTable;
+  }
+
+  /** Returns the latest time of a lost row or segment of a source, or {@code Long.MIN_VALUE}. */
+  long getLostUntilMicros(int sourceId) {
+    Map<String, Long> microsByTable = lostUntilMicros;
+    return microsByTable.isEmpty()
+        ? Long.MIN_VALUE
+        : Math.max(
+            microsByTable.getOrDefault(Tables.getRowTable(sourceId), Long.MIN_VALUE),
+            microsByTable.getOrDefault(Tables.getSegmentTable(sourceId), Long.MIN_VALUE));
   }
 
   synchronized int allocateId() {
@@ -264,6 +282,9 @@ final class HistoryWriter {
     unwrittenBlocks.replaceAll(
         (table, blocks) -> filter.filterBlocks(state.sources(), table, blocks));
     unwrittenBlocks.values().removeIf(List::isEmpty);
+    if (!unwrittenBlocks.isEmpty()) {
+      checkNotFenced();
+    }
     try (ExecutorService threads = Executors.newFixedThreadPool(16, Thread.ofVirtual().factory())) {
       unwrittenBlocks.forEach(
           (table, blocks) ->
@@ -296,6 +317,15 @@ final class HistoryWriter {
             .tables(new TreeMap<>(tables))
             .build());
     unwrittenState = null;
+  }
+
+  /** The blocks of a process that was paused may hold keys that its successor has erased. */
+  private void checkNotFenced() throws IOException {
+    long newestNumber = directory.listIndexNumbers().stream().reduce(0L, Math::max);
+    if (newestNumber > indexNumber && !directory.readNewestIndex().writerId().equals(writerId)) {
+      deleteUnpublishedFiles();
+      throw new FencedException(directory);
+    }
   }
 
   private void publishIndex(HistoryIndex index) throws IOException {

@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records the changes to one shard's served rows. Where the log does not give a table's rows, it
- * starts a {@link Segment} and scans the table: at the start of a stream, and after the switch of a
- * data version. A scan counts once the log has been read beyond its end, and shows no other switch.
- * Not thread-safe.
+ * starts a {@link Segment} and scans the table: at the start of a stream, after the switch of a
+ * data version, and after the loss of a file. A scan counts once the log has been read beyond its
+ * end, and shows no other switch. Not thread-safe.
  */
 final class ShardFollower {
   private static final Logger LOG = LoggerFactory.getLogger(ShardFollower.class);
@@ -129,8 +129,13 @@ final class ShardFollower {
     if (changes.isLast()) {
       for (Source source : sources.values()) {
         if (source.keyspaceId() == keys.keyspaceId() && source.endMicros() == Long.MAX_VALUE) {
-          finishScan(
-              source.id(), getOrStartSegment(current, source, timeMicros), changes, timeMicros);
+          Segment segment = getOrStartSegment(current, source, timeMicros);
+          long lostUntilMicros = writer.getLostUntilMicros(source.id());
+          if (segment.startMicros() <= lostUntilMicros && lostUntilMicros < timeMicros) {
+            startUnscannedSegment(current, source.id(), timeMicros);
+          } else {
+            finishScan(source.id(), segment, changes, timeMicros);
+          }
         }
       }
     }

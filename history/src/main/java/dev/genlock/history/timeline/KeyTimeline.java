@@ -129,8 +129,11 @@ public final class KeyTimeline {
     return index >= 0 && times.get(index) >= minMicros;
   }
 
-  void finish() {
-    rowsBySegmentId.values().forEach(rows -> rows.finish(query.hasEvents()));
+  void finish(List<LostPeriod> lostPeriods) {
+    for (SpanRows rows : rowsBySegmentId.values()) {
+      rows.lostPeriods = lostPeriods;
+      rows.finish(query.hasEvents());
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // The sentinel is identified by its reference.
@@ -167,6 +170,7 @@ public final class KeyTimeline {
     for (SpanRows rows : rowsBySegmentId.values()) {
       changeTimes.add(rows.span.getStartMicros());
       changeTimes.add(rows.span.endMicros() + 1);
+      rows.lostPeriods.forEach(lost -> changeTimes.add(lost.minMicros()));
       rows.versions.forEach(version -> changeTimes.add(version.timeMicros()));
     }
     changeTimes.remove(Long.MIN_VALUE);
@@ -181,7 +185,9 @@ public final class KeyTimeline {
   private @Nullable SpanRows findRows(long timeMicros) {
     int index = findSpanIndex(timeMicros);
     SpanRows rows = getRows(index);
-    if (rows == null || !query.source().wasReadable(timeMicros)) {
+    if (rows == null
+        || !query.source().wasReadable(timeMicros)
+        || rows.mayLackLostRows(timeMicros, query.hasEvents())) {
       return null;
     }
     if (timeMicros <= rows.span.endMicros()) {
@@ -192,6 +198,7 @@ public final class KeyTimeline {
     return next != null
             && rows.span.isContinuedBy(next.span)
             && next.isKnown(next.span.getStartMicros())
+            && !next.mayLackLostRows(next.span.getStartMicros(), query.hasEvents())
             && !mayLackExpiredRows(rows, next.span, timeMicros)
             && rows.collectRows(timeMicros).equals(next.collectRows(Long.MIN_VALUE))
         ? rows

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ public final class SourceTimeline {
   private final Map<List<Integer>, List<Span>> spansByStreamIds = new HashMap<>();
   private final Map<ByteBuffer, KeyTimeline> keys = new HashMap<>();
   private final Map<Integer, List<WatermarkSample>> samplesByVersionId = new HashMap<>();
+  private final List<LostPeriod> lostPeriods = new ArrayList<>();
+  private final List<String> lostFileNames = new ArrayList<>();
+  private List<TableFile> lostWatermarkFiles = List.of();
   private long minMicros = Long.MAX_VALUE;
   private long maxMicros = Long.MIN_VALUE;
   private long rowCount;
@@ -68,12 +72,12 @@ public final class SourceTimeline {
     this.index = index;
     this.query = query;
     Map<Integer, Segment> segments = new TreeMap<>();
-    directory.readBlocks(
-        index,
-        Tables.getSegmentTable(query.source.id()),
-        Long.MIN_VALUE,
-        Long.MAX_VALUE,
-        block -> segments.put(block.tag(), Segment.fromBlock(block)));
+    readTable(
+            Tables.getSegmentTable(query.source.id()),
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
+            block -> segments.put(block.tag(), Segment.fromBlock(block)))
+        .forEach(file -> lostPeriods.add(new LostPeriod(file.minMicros(), file.maxMicros(), true)));
     Map<Integer, List<Segment>> byStreamId =
         segments.values().stream().collect(Collectors.groupingBy(Segment::streamId));
     streams =
@@ -128,12 +132,23 @@ public final class SourceTimeline {
                 lastMicros, segment.isScanned() ? segment.scanEndMicros() : segment.startMicros());
       }
     }
-    directory.readBlocks(
-        index, Tables.getRowTable(query.source.id()), firstMicros, lastMicros, this::addRows);
-    keys.values().forEach(KeyTimeline::finish);
+    readTable(Tables.getRowTable(query.source.id()), firstMicros, lastMicros, this::addRows)
+        .forEach(
+            file -> lostPeriods.add(new LostPeriod(file.minMicros(), file.maxMicros(), false)));
+    keys.values().forEach(key -> key.finish(lostPeriods));
     if (query.hasEvents() && !keys.isEmpty()) {
       readWatermarks();
     }
+  }
+
+  /** Returns the lost files. */
+  private List<TableFile> readTable(
+      String table, long firstMicros, long lastMicros, Consumer<Block> consumer)
+      throws IOException {
+    List<TableFile> lostFiles =
+        directory.readBlocks(index, table, firstMicros, lastMicros, consumer);
+    lostFiles.forEach(file -> lostFileNames.add("tables/" + table + "/" + file.name()));
+    return lostFiles;
   }
 
   private void addRows(Block block) {
@@ -175,15 +190,15 @@ public final class SourceTimeline {
             .filter(micros -> micros > maxMicros)
             .min()
             .orElse(maxMicros);
-    directory.readBlocks(
-        index,
-        table,
-        firstMicros,
-        lastMicros,
-        block ->
-            samplesByVersionId
-                .computeIfAbsent(block.tag(), _ -> new ArrayList<>())
-                .add(WatermarkSample.fromBlock(block)));
+    lostWatermarkFiles =
+        readTable(
+            table,
+            firstMicros,
+            lastMicros,
+            block ->
+                samplesByVersionId
+                    .computeIfAbsent(block.tag(), _ -> new ArrayList<>())
+                    .add(WatermarkSample.fromBlock(block)));
   }
 
   /**
@@ -199,6 +214,11 @@ public final class SourceTimeline {
       return null;
     }
     WatermarkSample sample = samples.get(sampleIndex);
+    for (TableFile lost : lostWatermarkFiles) {
+      if (lost.minMicros() <= timeMicros && lost.maxMicros() >= sample.timeMicros()) {
+        return null;
+      }
+    }
     Watermark before = sample.watermark();
     if (timeMicros - sample.timeMicros() > 2 * WatermarkSample.INTERVAL_MICROS) {
       Watermark after =
@@ -214,6 +234,11 @@ public final class SourceTimeline {
         versionId,
         Math.max(before.completeSinceMicros(), sample.expiredBeforeMicros()),
         before.watermarkMicros());
+  }
+
+  /** Returns the paths of the lost files that the lookups could have needed. */
+  public List<String> listLostFiles() {
+    return lostFileNames;
   }
 
   /** Returns the number of recorded rows that {@link #readRows} has read. */

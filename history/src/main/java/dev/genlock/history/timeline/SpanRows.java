@@ -23,6 +23,9 @@ final class SpanRows {
   /** From when {@link #versions} determine every row key, if the span is scanned. */
   long knownSinceMicros = Long.MIN_VALUE;
 
+  /** The lost files of the source. */
+  List<LostPeriod> lostPeriods = List.of();
+
   private List<RowVersion> scanned = List.of();
 
   SpanRows(Span span) {
@@ -66,6 +69,23 @@ final class SpanRows {
 
   boolean isKnown(long timeMicros) {
     return span.segment().isScanned() && timeMicros >= knownSinceMicros;
+  }
+
+  /** Returns whether a lost file may have held a row that was served at a time. */
+  boolean mayLackLostRows(long timeMicros, boolean hasEvents) {
+    for (LostPeriod lost : lostPeriods) {
+      // Without the commits during a scan, its rows may be later ones.
+      if (lost.maxMicros() >= span.getStartMicros()
+          && (lost.minMicros() <= timeMicros
+              || (span.segment().isScanned()
+                  && lost.minMicros() <= span.segment().scanEndMicros()))) {
+        RowVersion version = hasEvents || lost.hasSegments() ? null : findVersion(timeMicros);
+        if (version == null || version.timeMicros() <= lost.maxMicros()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the newest version at a time, for a source without events. */

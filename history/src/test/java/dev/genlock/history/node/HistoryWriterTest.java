@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -106,7 +107,7 @@ class HistoryWriterTest {
   }
 
   @Test
-  void mergesKeepTheOrderOfBlocks() throws IOException {
+  void mergesKeepTheOrderOfBlocks() throws Exception {
     HistoryWriter writer = openWriter();
     FileMaintainer maintainer = new FileMaintainer(writer);
     for (int tag = 0; tag < 35; tag++) {
@@ -121,16 +122,50 @@ class HistoryWriterTest {
   }
 
   @Test
-  void aDamagedFileIsNamed() throws IOException {
+  void aFencedWriterDoesNotWriteItsBuffer() throws IOException {
+    HistoryWriter first = openWriter();
+    openWriter();
+
+    assertThatThrownBy(() -> publishBlock(first, 1))
+        .isInstanceOf(HistoryWriter.FencedException.class);
+    assertThat(path.resolve("tables")).doesNotExist();
+  }
+
+  @Test
+  void everyFlippedByteAndTruncationIsHarmlessOrNamesItsFile() throws IOException {
     HistoryWriter writer = openWriter();
     publishBlock(writer, 1);
-    DataLocation file = writer.directory.listTableFiles().getFirst();
-    byte[] bytes = file.readBytes();
-    bytes[bytes.length - 1] ^= 1;
-    file.writeBytes(bytes);
+    publishBlock(writer, 2);
+    HistoryDirectory directory = writer.directory;
+    HistoryIndex expectedIndex = directory.readNewestIndex();
+    List<DataLocation> files = new ArrayList<>(directory.listTableFiles());
+    files.add(DataLocation.of(path.resolve("index")).listChildren().getLast().location());
 
-    assertThatThrownBy(() -> readTags(writer.directory, writer.getPublishedIndex()))
-        .hasMessageContaining(file + " is damaged");
+    for (DataLocation file : files) {
+      byte[] original = file.readBytes();
+      for (byte[] damaged : listDamagedCopies(original)) {
+        Files.write(Path.of(file.toString()), damaged);
+        try {
+          assertThat(directory.readNewestIndex()).isEqualTo(expectedIndex);
+          assertThat(readTags(directory, expectedIndex)).containsExactly(1, 2);
+        } catch (IOException e) {
+          assertThat(e).hasMessageContaining(file + " is damaged");
+        }
+      }
+      file.writeBytes(original);
+    }
+  }
+
+  private static List<byte[]> listDamagedCopies(byte[] original) {
+    List<byte[]> copies = new ArrayList<>();
+    for (int offset = 0; offset < original.length; offset++) {
+      copies.add(Arrays.copyOf(original, offset));
+      for (int mask : new int[] {1, 0x80, 0xff}) {
+        copies.add(original.clone());
+        copies.getLast()[offset] ^= (byte) mask;
+      }
+    }
+    return copies;
   }
 
   @Test

@@ -156,7 +156,7 @@ class KeyTimelineTest {
       row.next();
       timeline.addRow(block, row, KEY);
     }
-    timeline.finish();
+    timeline.finish(List.of());
     return timeline;
   }
 

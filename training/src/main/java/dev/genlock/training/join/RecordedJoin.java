@@ -99,6 +99,13 @@ final class RecordedJoin {
     return timelinesBySource.values().stream().mapToLong(SourceTimeline::getRowCount).sum();
   }
 
+  List<String> listLostFiles() {
+    return timelinesBySource.values().stream()
+        .flatMap(timeline -> timeline.listLostFiles().stream())
+        .sorted()
+        .toList();
+  }
+
   List<byte @Nullable []> findRows(int firstLookup, int rowCount) {
     byte[] @Nullable [] rows = new byte[rowCount][];
     Arrays.setAll(

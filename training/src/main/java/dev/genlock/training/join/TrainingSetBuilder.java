@@ -338,6 +338,12 @@ public final class TrainingSetBuilder {
       throw RecordedJoin.createReadError(directory, e);
     }
     historyRowCount += join.getRowCount();
+    List<String> lostFiles = join.listLostFiles();
+    if (!lostFiles.isEmpty()) {
+      warnings.add(
+          "the history of %s lacks %d files, such as %s/%s"
+              .formatted(source.name(), lostFiles.size(), directory, lostFiles.getFirst()));
+    }
     return (bindingIndex, firstLookup, rowCount) -> {
       AggregateJoin aggregates = joins.get(bindingIndex);
       List<byte @Nullable []> rows =

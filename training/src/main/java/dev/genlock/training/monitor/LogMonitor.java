@@ -145,9 +145,10 @@ public final class LogMonitor {
   private @Nullable Baseline findSavedBaseline(HistoryIndex index, String deployment)
       throws IOException {
     AtomicReference<@Nullable Block> last = new AtomicReference<>();
-    node.getDirectory()
-        .readBlocks(
-            index, Tables.getBaselineTable(deployment), Long.MIN_VALUE, Long.MAX_VALUE, last::set);
+    String table = Tables.getBaselineTable(deployment);
+    if (!index.listFiles(table).isEmpty()) {
+      node.getDirectory().readBlocks(table, index.listFiles(table).getLast(), last::set);
+    }
     Block block = last.get();
     return block == null ? null : Baseline.fromJson(new String(block.bytes(), UTF_8));
   }

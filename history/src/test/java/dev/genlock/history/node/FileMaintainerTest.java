@@ -1,0 +1,224 @@
+package dev.genlock.history.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowWriter;
+import dev.genlock.history.file.Block;
+import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.file.HistoryIndex.KeyRange;
+import dev.genlock.history.file.HistoryIndex.ShardStream;
+import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.file.Segment;
+import dev.genlock.history.file.Tables;
+import dev.genlock.history.timeline.KeyTimeline;
+import dev.genlock.history.timeline.SourceTimeline;
+import dev.genlock.location.DataLocation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each commit has a file of its own, and a row is named by its commit time. */
+class FileMaintainerTest {
+  private static final long UNKNOWN = -1;
+  private static final long ABSENT = 0;
+  private static final long ERASED_KEY = 4711;
+  private static final long ERASURE_MICROS = 500;
+  private static final String ROWS = Tables.getRowTable(1);
+  private static final SourceDefinition DEFINITION =
+      new SourceDefinition(
+              "stats",
+              List.of(new EntityDefinition("item", "id", ValueType.INT64)),
+              "time",
+              null,
+              List.of(ColumnDefinition.of("x", ValueType.INT64)),
+              InitialLoad.NONE,
+              null,
+              null,
+              null)
+          .withRetention(Duration.ofSeconds(1));
+  private static final Source SOURCE = new Source(1, 1, 1, DEFINITION, 0, Long.MAX_VALUE, 0, null);
+
+  @TempDir Path path;
+  private HistoryWriter writer;
+  private FileMaintainer maintainer;
+
+  @BeforeEach
+  void startSegment() throws IOException {
+    writer = HistoryWriter.open(new HistoryDirectory(DataLocation.of(path)), "cluster", 0);
+    maintainer = new FileMaintainer(writer);
+    writer.updateSources(List.of(SOURCE), 0, 1, 1, List.of());
+    writer.append(
+        Map.of(Tables.getSegmentTable(1), List.of(new Segment(2, 1, 0, 1, 0).toBlock())),
+        List.of(
+            new ShardStream(
+                1, new KeyRange(1, 1, 1, List.of(0), 0), 0, 60_000_000, 0, 0, Map.of())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeTurnsADamagedOrMissingFileIntoAGap(boolean isMissing) throws Exception {
+    commitRow(1, 10);
+    Path file = commitRow(1, 20);
+    commitRow(ERASED_KEY, 30);
+    commitRow(1, 40);
+    byte[] original = Files.readAllBytes(file);
+    damageFile(file);
+    if (isMissing) {
+      Files.delete(file);
+    }
+
+    eraseKey();
+
+    assertThat(writer.getPublishedIndex().purgedErasureEpoch()).isEqualTo(7);
+    assertThat(writer.getLostUntilMicros(1)).as("the source is scanned again").isEqualTo(20);
+    assertThat(file).doesNotExist();
+    Files.write(file, original);
+    assertThat(findRows(1, 19, 20, 39, 40)).containsExactly(10L, UNKNOWN, UNKNOWN, 40L);
+    assertThat(findRows(ERASED_KEY, 19, 30)).containsExactly(ABSENT, UNKNOWN);
+  }
+
+  @Test
+  void unreadableFileDelaysOnlyTheEndOfAPurge() throws Exception {
+    Path file = commitRow(1, 10);
+    commitRow(ERASED_KEY, 20);
+    Path moved = Files.move(file, path.resolve("moved"));
+    Files.createDirectory(file);
+
+    assertThatThrownBy(this::eraseKey).hasMessageContaining(file.toString());
+
+    Files.delete(file);
+    Files.move(moved, file);
+    writer.flush();
+    assertThat(writer.getPublishedIndex().purgedErasureEpoch()).isZero();
+    assertThat(findRows(ERASED_KEY, 20)).containsExactly(ABSENT);
+    eraseKey();
+    assertThat(writer.getPublishedIndex().purgedErasureEpoch()).isEqualTo(7);
+    assertThat(findRows(1, 20)).containsExactly(10L);
+  }
+
+  @Test
+  void mergesLeaveADamagedFileToTheOperator() throws Exception {
+    Path file = commitRow(1, 10);
+    damageFile(file);
+    for (long micros = 11; micros <= 26; micros++) {
+      commitRow(1, micros);
+      maintainer.maintainFiles(List.of());
+    }
+
+    assertThat(writer.listFiles().get(ROWS)).hasSize(2);
+    assertThat(maintainer.listProblems()).singleElement().asString().contains(file.toString());
+    assertThatThrownBy(() -> findRows(1, 10)).hasMessageContainingAll(file.toString(), "delete it");
+
+    Files.delete(file);
+    maintainer.checkFiles();
+
+    assertThat(maintainer.listProblems()).isEmpty();
+    assertThat(writer.getLostUntilMicros(1)).isEqualTo(10);
+    assertThat(findRows(1, 9, 10, 11)).containsExactly(ABSENT, UNKNOWN, 11L);
+  }
+
+  @Test
+  void lostSegmentFileMayHideASwitch() throws Exception {
+    commitRow(1, 10);
+    String table = Tables.getSegmentTable(1);
+    writer.append(Map.of(table, List.of(new Segment(3, 1, 20, 5, 20).toBlock())), List.of());
+    writer.flush();
+
+    Files.delete(getLastFile(table));
+
+    assertThat(findRows(1, 19, 20)).containsExactly(10L, UNKNOWN);
+  }
+
+  @Test
+  void purgeLeavesTheUnusedFilesOfOtherTables() throws Exception {
+    commitRow(ERASED_KEY, 10);
+    List<Block> blocks = List.of(new Block(0, 0, new byte[1]));
+    writer.directory.writeBlocks(Tables.getSegmentTable(1), blocks);
+    writer.directory.writeBlocks(ROWS, blocks);
+    writer.directory.writeBlocks(Tables.getRowTable(99), blocks);
+
+    eraseKey();
+
+    assertThat(writer.directory.listTableFiles())
+        .map(HistoryDirectory::getTableName)
+        .containsExactly(ROWS, "segments-1", "segments-1");
+  }
+
+  private void eraseKey() throws IOException, InterruptedException {
+    byte[] hashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
+    byte[] digest = new ErasureHasher(hashKey).computeDigest("item", ERASED_KEY);
+    maintainer.maintainFiles(
+        List.of(new Erasure(1, 7, ERASURE_MICROS, "item", hashKey, digest, true)));
+  }
+
+  private Path commitRow(long id, long micros) throws IOException {
+    RowWriter row = new RowWriter(RowLayout.of(DEFINITION));
+    row.begin(micros, micros);
+    row.setMissing(0, FeatureStatus.NULL);
+    int length = row.finish();
+    return commitBytes(id, micros, Arrays.copyOf(row.getBuffer(), length));
+  }
+
+  private Path commitBytes(long id, long micros, byte[] row) throws IOException {
+    byte[] key = KeyCodec.encodeInt64(id);
+    RowBlockWriter rows = new RowBlockWriter();
+    rows.append(1, key, 0, key.length, row, 0, row.length);
+    writer.append(Map.of(ROWS, List.of(new Block(2, micros, rows.toByteArray()))), List.of());
+    writer.flush();
+    return getLastFile(ROWS);
+  }
+
+  private Path getLastFile(String table) {
+    return path.resolve("tables")
+        .resolve(table)
+        .resolve(writer.getPublishedIndex().listFiles(table).getLast().name());
+  }
+
+  private static void damageFile(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private List<Long> findRows(long id, long... times) throws IOException {
+    SourceTimeline timeline =
+        new SourceTimeline(
+            writer.directory,
+            writer.directory.readNewestIndex(),
+            new SourceTimeline.Query(SOURCE, Long.MAX_VALUE, 0, Long.MAX_VALUE));
+    KeyTimeline key = timeline.addLookup(KeyCodec.encodeInt64(id), times[0]);
+    Arrays.stream(times).forEach(time -> timeline.addLookup(KeyCodec.encodeInt64(id), time));
+    timeline.readRows();
+    return Arrays.stream(times)
+        .mapToObj(
+            time -> {
+              byte[] row = key.findRow(time);
+              return row == null
+                  ? ABSENT
+                  : KeyTimeline.isUnknownRow(row) ? UNKNOWN : RowHeader.getEventTimeMicros(row, 0);
+            })
+        .toList();
+  }
+}
