@@ -113,6 +113,8 @@ public sealed interface RegistryMessage {
    * @param includeMissingValues whether to report the counts of watched promotions, instead of the
    *     use of routes
    * @param includeVectorCounts the same for the number of vectors that each deployment has read
+   * @param recordedUntilMicros the registry has committed the activity of every shard up to this
+   *     time, so replicas may drop it; 0 states nothing
    */
   @Copyable
   record StatusRequest(
@@ -128,36 +130,37 @@ public sealed interface RegistryMessage {
       RowSample.@Nullable Request sample,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeMissingValues,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeVectorCounts)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeVectorCounts,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long recordedUntilMicros)
       implements RegistryMessage, RegistryMessageStatusRequestBuilder.With {
     /** Asks for the replicas, and the vectors that each deployment has read. */
     public static final StatusRequest SHARDS_AND_VECTORS =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            false, true);
+            false, true, 0);
 
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            false, false);
+            false, false, 0);
 
     /** Asks for the counts of all watched promotions. */
     public static final StatusRequest MISSING_VALUES =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            true, false);
+            true, false, 0);
 
     public static StatusRequest forSample(RowSample.Request sample) {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, sample, null,
-          false, false);
+          false, false, 0);
     }
 
     public static StatusRequest forRecovery(int shardId) {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, shardId,
-          false, false);
+          false, false, 0);
     }
   }
 

@@ -286,7 +286,7 @@ final class FakeHost implements CatalogHost, CommandHost {
   public void requestStatus(
       String nodeId, RegistryMessage.StatusRequest request, Consumer<NodeStatus> onReply) {
     statusRequestCount++;
-    lastStatusRequest = request;
+    lastStatusRequest = request.recordedUntilMicros() == 0 ? request : lastStatusRequest;
     if (silentNodeIds.contains(nodeId)) {
       loop.schedule(2_000_000_000L, () -> onReply.accept(null));
     } else {

@@ -22,6 +22,7 @@ import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
 import dev.genlock.store.replication.ShardLinks;
+import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.serving.ReadableShards;
 import dev.genlock.store.serving.ShardService;
@@ -174,6 +175,14 @@ final class ShardGroup {
 
   void recordStatusRequest(RegistryMessage.StatusRequest request) {
     generationComparator.recordArrival(request);
+    if (request.recordedUntilMicros() != 0) {
+      for (ShardReplica replica : replicas.getAll()) {
+        replica
+            .getState()
+            .getSources()
+            .forEach(table -> table.dropActivity(request.recordedUntilMicros()));
+      }
+    }
   }
 
   /** Passes the status of the group's shards to {@code callback}, without the use of routes. */

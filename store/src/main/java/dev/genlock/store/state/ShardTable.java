@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one source generation in one shard, in the served and a staged data version, and
- * the progress of its writers. Only {@link ShardState} changes a table.
+ * the progress of its writers. Only {@link ShardState} changes a table, apart from {@link
+ * #dropActivity}.
  */
 public final class ShardTable {
-  private static final int MAX_ACTIVITY_INTERVALS = 16;
+  /** A push may be committed after the survey that follows its time, so the last ones stay. */
+  private static final int MIN_KEPT_INTERVAL_COUNT = 16;
 
   final List<ShardView> views = new ArrayList<>();
   final TreeMap<Long, ColumnState> columns = new TreeMap<>();
@@ -76,6 +78,13 @@ public final class ShardTable {
     return activity;
   }
 
+  /** Drops the intervals that the registry has committed. It would take any other for a pause. */
+  public void dropActivity(long recordedUntilMicros) {
+    activity
+        .subList(0, Math.max(0, activity.size() - MIN_KEPT_INTERVAL_COUNT))
+        .removeIf(interval -> interval.endMicros() < recordedUntilMicros);
+  }
+
   /** Returns the time of the last write that named this source, or null if none is recorded. */
   public @Nullable Long getDirectWriteMicros() {
     return directWriteMicros;
@@ -123,9 +132,6 @@ public final class ShardTable {
     Interval last = activity.isEmpty() ? null : activity.getLast();
     if (last == null || timeMicros - last.endMicros() > maxLagMicros) {
       activity.add(new Interval(timeMicros, timeMicros));
-      if (activity.size() > MAX_ACTIVITY_INTERVALS) {
-        activity.removeFirst();
-      }
     } else if (timeMicros > last.endMicros()) {
       activity.set(activity.size() - 1, new Interval(last.startMicros(), timeMicros));
     }

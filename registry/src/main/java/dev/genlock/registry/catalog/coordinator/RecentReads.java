@@ -43,7 +43,8 @@ final class RecentReads {
             null,
             null,
             false,
-            false);
+            false,
+            0);
     StatusTotals totals = new StatusTotals(Map.of());
     Map<String, NodeInfo> answeredNodes = new HashMap<>();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();

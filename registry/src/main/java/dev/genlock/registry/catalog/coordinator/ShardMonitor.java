@@ -3,9 +3,11 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.generation.SourceManager;
@@ -25,7 +27,7 @@ import java.util.stream.Collectors;
 
 /**
  * Owns the leader's knowledge of the shards. It surveys them for commands, and polls them so that
- * the log records the activity of each source before the shards forget it.
+ * the log records the activity of each source, which the replicas may then drop.
  */
 final class ShardMonitor {
 
@@ -34,6 +36,7 @@ final class ShardMonitor {
   /** Each node reports each source, so this bounds the share of the loop that polls take. */
   private static final long POLL_INTERVAL_PER_REPORT_NANOS = 20_000L;
 
+  private static final long ACTIVITY_RELEASE_INTERVAL_MICROS = 60_000_000;
   private static final long RETRY_INTERVAL_NANOS = 200_000_000L;
   private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
 
@@ -49,6 +52,7 @@ final class ShardMonitor {
   private boolean isRecordingSeal;
   private Set<Integer> watchedIds = Set.of();
   private long watchedEpoch;
+  private long releasedUntilMicros;
 
   private static final class SourceStatusQuery {
     final Set<Integer> sourceIds = new TreeSet<>();
@@ -59,6 +63,7 @@ final class ShardMonitor {
   ShardMonitor(LeaderContext leader, MemoryLedger ledger) {
     this.ledger = ledger;
     this.leader = leader;
+    releasedUntilMicros = leader.host.getClusterTimeMicros();
     leader.host.getLoop().execute(this::poll);
   }
 
@@ -217,12 +222,28 @@ final class ShardMonitor {
     var _ =
         planWatchedComparisons()
             .thenCompose(comparisons -> queryStatus(scope.withComparisons(comparisons)))
-            .thenCompose(this::recordEvidence)
+            .thenCompose(
+                evidence -> recordEvidence(evidence).thenRun(() -> releaseActivity(evidence)))
             .whenComplete(
                 (_, failure) -> {
                   LeaderContext.logDefect("cannot record the progress of sources", failure);
                   leader.host.getLoop().schedule(getPollIntervalNanos(), this::poll);
                 });
+  }
+
+  /** Tells every live node, since any may hold replicas, that {@code recorded} is committed. */
+  private void releaseActivity(Evidence recorded) {
+    if (leader.isClosed()
+        || !recorded.uncoveredShardIds().isEmpty()
+        || recorded.gatheredMicros() - releasedUntilMicros < ACTIVITY_RELEASE_INTERVAL_MICROS) {
+      return;
+    }
+    releasedUntilMicros = recorded.gatheredMicros();
+    RegistryMessage.StatusRequest request =
+        RegistryMessage.StatusRequest.SHARDS_ONLY.withRecordedUntilMicros(releasedUntilMicros);
+    leader.host.getImage().nodes().values().stream()
+        .filter(NodeInfo::live)
+        .forEach(node -> leader.host.requestStatus(node.id(), request, _ -> {}));
   }
 
   /** The poll keeps these comparisons running, so that a rollback waits for no scan. */

@@ -149,7 +149,8 @@ final class ShardStatusQuery {
             null,
             null,
             false,
-            false);
+            false,
+            0);
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }
