@@ -59,6 +59,7 @@ public final class Simulation {
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
   private BiPredicate<Double, Long> hasFilledMemory = (_, _) -> false;
+  private RefusedWrites refusedWrites = new RefusedWrites(List::of);
   private @Nullable LastingCut lastingCut;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
@@ -102,6 +103,12 @@ public final class Simulation {
     scheduler.trace("simulator", () -> shape + " " + settings);
     try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape, MEMORY_LIMIT_BYTES)) {
       cluster.network.setFrameFormatter(FrameFormatter::formatFrame);
+      refusedWrites =
+          new RefusedWrites(
+              () ->
+                  cluster.storeServers.stream()
+                      .flatMap(server -> server.getDisk().listContents().stream())
+                      .toList());
       Scenario scenario = new Scenario(schema, settings);
       scenario.getCompletion().exceptionally(this::reportFailure);
       Caller operator = cluster.startCaller("operator", this::recordOperation);
@@ -193,6 +200,7 @@ public final class Simulation {
       long quietEpoch = cluster.getImage().epoch();
       runUntilDone(scenario.finish(), "the final calls");
       checkEpochs(cluster, quietEpoch);
+      operations.addAll(refusedWrites.listSavedRows());
     }
   }
 
@@ -266,6 +274,7 @@ public final class Simulation {
 
   private void recordOperation(Operation operation) {
     operations.add(operation);
+    refusedWrites.recordOperation(operation);
     scheduler.trace(operation.caller(), operation::toString);
     String kind =
         switch (operation.call()) {

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 /**
  * Measures how far a source generation certainly was behind the newer generations of its source,
  * key by key. A tombstone counts as a row, unless both generations may lack the key. Rows up to the
- * time of a declaration of completeness do not count.
+ * time of a declaration of completeness do not count, nor does a write that was refused.
  */
 final class SourceLag {
   private final History history;
@@ -39,7 +39,10 @@ final class SourceLag {
             .sorted(Comparator.comparingLong(Operation::invokeNanos))
             .toList();
     List<Operation> writes =
-        history.operations().stream().filter(Operation::mayHaveSavedRows).toList();
+        history.operations().stream()
+            .filter(operation -> operation.call() instanceof Write)
+            .filter(write -> write.succeeded() || write.hasUnknownOutcome())
+            .toList();
     writes.stream()
         .filter(Operation::succeeded)
         .forEach(write -> addRows(savedEventTimes, write, write.completeNanos(), _ -> true));

@@ -430,16 +430,17 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsRollbackAfterARefusedWriteWhoseEarlierAttemptMayBeSaved() {
+  void acceptsRollbackAfterAFailedWriteOnlyIfItsOutcomeIsUnknown() {
     Write write = new Write(ORACLE.getSource(VIEW, 1), List.of(row(20)));
     promote(4, 20, "revised");
     add(18, 19, new Write(ORACLE.getSource(VIEW, 3), write.rows()), null);
     change(22, 30, new AdminRequest.Rollback(DEPLOYMENTS, null, null, false));
     add(20, 21, write, ErrorCode.INVALID_ARGUMENT);
-    add(24, 25, write, ErrorCode.INSUFFICIENT_MEMORY);
+    add(20, 21, write, ErrorCode.INSUFFICIENT_MEMORY);
+    add(24, 25, write, ErrorCode.OUTCOME_UNKNOWN);
     assertThat(check()).contains(Promise.P6);
 
-    add(20, 21, write, ErrorCode.INSUFFICIENT_MEMORY);
+    add(20, 21, write, ErrorCode.OUTCOME_UNKNOWN);
 
     assertThat(check()).doesNotContain(Promise.P6);
   }
