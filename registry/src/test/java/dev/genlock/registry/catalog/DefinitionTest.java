@@ -467,4 +467,15 @@ class DefinitionTest extends CatalogFixture {
 
     assertThat(call(request, options).id()).isEqualTo(manifestId);
   }
+
+  @Test
+  void bareNameBindsToTheGenerationThatARevertHasMadeCurrent() {
+    String original = formatSource("max_lag: 1h");
+    apply(original);
+    apply(formatView("rating", 1, "1h"));
+    apply(formatSource("max_lag: 1h, revision: mistake"));
+    apply(original);
+
+    assertThat(apply(formatView("rating", 1, "1h")).views().getFirst().created()).isFalse();
+  }
 }

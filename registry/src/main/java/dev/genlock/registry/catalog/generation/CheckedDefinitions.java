@@ -113,7 +113,7 @@ public record CheckedDefinitions(
     @Override
     public @Nullable SourceDefinition findSource(String name, @Nullable Integer number) {
       if (number == null) {
-        Integer id = editor.sources.findNewestId(name);
+        Integer id = editor.sources.findAppliedId(name);
         return id == null ? null : editor.getSourceDefinition(id);
       }
       return number > editor.sources.getLastNumber(name)
@@ -124,7 +124,7 @@ public record CheckedDefinitions(
     @Override
     public @Nullable FeatureView findView(String name, @Nullable Integer number) {
       if (number == null) {
-        Integer id = editor.views.findNewestId(name);
+        Integer id = editor.views.findAppliedId(name);
         return id == null ? null : editor.getFeatureView(id);
       }
       return number > editor.views.getLastNumber(name)

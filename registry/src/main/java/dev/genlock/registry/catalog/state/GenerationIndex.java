@@ -88,6 +88,12 @@ public record GenerationIndex(
     return generations.isEmpty() ? null : generations.get(generations.lastKey());
   }
 
+  /** Returns the generation that was applied last, or the newest one if that is retired. */
+  public @Nullable Integer findAppliedId(String name) {
+    Integer id = currentIds.get(name);
+    return id == null || isRetired(id) ? findNewestId(name) : id;
+  }
+
   /** Returns the highest number ever given to {@code name}, or 0. */
   public int getLastNumber(String name) {
     GenerationName last = allIds.floorKey(new GenerationName(name, Integer.MAX_VALUE));
