@@ -503,4 +503,18 @@ class EventSourceTest extends DataVersionFixture {
     int changeId = call(createReplace(1, getNow()).withCompleteSince(since)).changeId();
     finishChange(call(new AdminRequest.SealReplace("stats", 1, changeId, 10)));
   }
+
+  @Test
+  void lossReachesTheEventsThatWereDatedAhead() {
+    loadEvents(getNow().minus(DAY), getNow());
+    push(1, getNow().plus(MINUTE));
+    advanceTime(SECOND.multipliedBy(3));
+    int keyspaceId = getZoneGrouping(1).keyspaceId();
+    call(
+        new AdminRequest.RecoverShard(
+            host.getImage().keyspaces().get(keyspaceId).shardIds().getFirst()));
+
+    assertThat(Timestamps.toInstant(getWatermark().completeSinceMicros()))
+        .isAfter(getNow().plus(SECOND.multipliedBy(57)));
+  }
 }

@@ -11,6 +11,8 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that look like progress, and must hide no lag, gap or loss. */
 class UnprovedProgressTest extends ContinuityFixture {
@@ -80,5 +82,17 @@ class UnprovedProgressTest extends ContinuityFixture {
     advanceTime(HOUR);
     call(new AdminRequest.RecoverShard(3));
     assertThat(getStatus().sources().getFirst().gaps().getFirst().reason()).startsWith("shard 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void plannedMoveIsNoPauseUnlessThePushesHadStoppedBefore(int idleMinutes) {
+    push(1);
+    advanceTime(MINUTE.multipliedBy(idleMinutes));
+    CatalogFixture target = RestoreFixture.createCluster();
+    RestoreFixture.restoreCatalog(target, RestoreFixture.exportCatalog(this), false);
+    target.push(1);
+
+    assertThat(RestoreFixture.listGaps(target)).hasSize(idleMinutes > 10 ? 1 : 0);
   }
 }

@@ -100,6 +100,12 @@ public record Pushes(
         lastGap);
   }
 
+  Pushes withLastPeriodUntil(long endMicros) {
+    List<Interval> changed = new ArrayList<>(periods);
+    changed.add(new Interval(changed.removeLast().startMicros(), endMicros));
+    return withPeriods(List.copyOf(changed));
+  }
+
   private static Interval createPause(Interval previous, Interval next) {
     return new Interval(
         /* startMicros= */ previous.endMicros(), /* endMicros= */ next.startMicros());

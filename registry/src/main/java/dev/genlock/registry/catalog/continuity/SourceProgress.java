@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.continuity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.record.Copyable;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstRowMicros the first such write that the shards reported, or null
  * @param inputs those of the sessions that write to it or to a generation that feeds it
  */
+@Copyable
 public record SourceProgress(
     Baseline baseline,
     long firstWriteMicros,
@@ -38,7 +40,8 @@ public record SourceProgress(
     long directWriteMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstRowMicros,
     SortedMap<String, InputInterval> inputs,
-    Pushes pushes) {
+    Pushes pushes)
+    implements SourceProgressBuilder.With {
   public static final long NONE = Long.MIN_VALUE;
 
   /** Releases before 0.4.1 stored no {@code declaredOffsets}. */

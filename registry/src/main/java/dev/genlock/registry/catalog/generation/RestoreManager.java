@@ -276,6 +276,10 @@ public final class RestoreManager {
       for (SourceGeneration source : editor.image.sources.getAll().values()) {
         editor.editProgress(source.id(), progress -> progress.recordNewLoss(gap));
       }
+    } else {
+      for (int sourceId : editor.image.sources.getAll().keySet()) {
+        editor.editProgress(sourceId, progress -> progress.excusePushPause(restore.backupMicros()));
+      }
     }
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
       editor.image.sources.put(source.withRestoring(false));

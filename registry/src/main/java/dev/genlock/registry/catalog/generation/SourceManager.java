@@ -6,6 +6,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.image.Watermark;
@@ -27,6 +28,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the progress of source generations: the reports of shards, and loads. */
@@ -66,6 +69,16 @@ public final class SourceManager {
       if (writeMicros != null) {
         editor.editProgress(source.id(), progress -> progress.recordReportedWrite(writeMicros));
       }
+    }
+  }
+
+  /** Brings the progress and the readable time of each source up to release 0.4.1. */
+  public static void upgradeSources(CatalogEditor editor) {
+    for (SourceGeneration source : editor.image.sources.getAll().values()) {
+      GenerationManager.updateReadableTime(editor, source);
+      Set<Long> asOfTimes =
+          source.dataVersions().stream().map(DataVersion::asOfMicros).collect(Collectors.toSet());
+      editor.editProgress(source.id(), progress -> progress.removeConvertedLoad(asOfTimes));
     }
   }
 
