@@ -254,7 +254,10 @@ final class EventChecker {
         && (isComplete ? precedes(lengthening, read) : mayPrecede(lengthening, read))) {
       long changeMicros =
           isComplete ? getEarliestMicros(lengthening) : getLatestMicros(lengthening);
-      sinceMicros = Math.max(sinceMicros, changeMicros - toMicros(EventOracle.SHORT_RETENTION));
+      // A later snapshot brings back the events that the shorter retention has removed.
+      if (snapshot.asOfMicros() < changeMicros) {
+        sinceMicros = Math.max(sinceMicros, changeMicros - toMicros(EventOracle.SHORT_RETENTION));
+      }
     }
     return isComplete == (startMicros >= sinceMicros)
         ? null
