@@ -6,10 +6,18 @@ import static org.awaitility.Awaitility.await;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.Envelope;
+import dev.genlock.ingest.format.RecordFormat;
+import dev.genlock.ingest.kafka.IngestSettings;
+import dev.genlock.ingest.kafka.KafkaIngester;
+import dev.genlock.ingest.kafka.MissingRevisionPolicy;
+import dev.genlock.ingest.kafka.StopOverrides;
 import dev.genlock.launcher.cluster.JavaCommand;
 import dev.genlock.testing.FreePorts;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +25,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterEach;
@@ -133,6 +144,133 @@ class ChangeStreamEndToEndTest {
           .isTrue();
       assertThat(directory.resolve("flat_plain.log")).content().contains("--envelope debezium");
     }
+  }
+
+  /** Each table has one large value, which an update of another column leaves unchanged. */
+  @Test
+  void largeValueIsKeptUnderAFullIdentityAndOtherwiseStopsTheNode() throws Exception {
+    TestDebezium.assumeInstalled();
+    String text = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)";
+    List<LargeColumn> columns =
+        List.of(
+            new LargeColumn("text", "string", text),
+            new LargeColumn("bytea", "bytes", text + "::bytea"),
+            new LargeColumn("varbit", "bytes", "repeat('10', 20000)::varbit"),
+            LargeColumn.createArray("text", "string", "md5(i::text)"),
+            LargeColumn.createArray("inet", "string", "'0.0.0.0'::inet + i"),
+            LargeColumn.createArray("cuisine", "string", "'thai'::cuisine"),
+            LargeColumn.createArray("bytea", "bytes", "md5(i::text)::bytea"),
+            LargeColumn.createArray("bool", "bool", "i > 5"),
+            LargeColumn.createArray("int", "int32", "i"),
+            LargeColumn.createArray("bigint", "int64", "i"),
+            LargeColumn.createArray("real", "float32", "i"),
+            LargeColumn.createArray("float8", "float64", "i"),
+            LargeColumn.createArray("timestamptz", "timestamp", "to_timestamp(i)"));
+    try (TestBroker broker = new TestBroker(directory);
+        Admin admin = broker.createAdmin();
+        TestCluster cluster = new TestCluster();
+        GenlockClient client = cluster.connectClient();
+        TestDebezium debezium = new TestDebezium(directory)) {
+      debezium.runSql("CREATE TYPE cuisine AS ENUM ('thai')");
+      Map<String, LargeColumn> tables = new LinkedHashMap<>();
+      for (int index = 0; index < columns.size(); index++) {
+        tables.put("full" + index, columns.get(index));
+        tables.put("default" + index, columns.get(index));
+      }
+      StringBuilder sources = new StringBuilder("sources:\n");
+      StringBuilder views = new StringBuilder("views:\n");
+      for (Map.Entry<String, LargeColumn> table : tables.entrySet()) {
+        String name = table.getKey();
+        debezium.runSql(table.getValue().formatTable(name, name.replaceAll("[0-9]", "")));
+        String fields =
+            "[{name: x, type: int64}, {name: large, type: %s}]".formatted(table.getValue().type());
+        sources.append(
+            "  - {name: %s_rows, entities: [courier], timestamp_field: commit_time, initial_load: none, max_lag: 10s, columns: %s}\n"
+                .formatted(name, fields));
+        views.append(
+            "  - {name: %1$s, source: %1$s_rows, max_staleness: 2h, features: %2$s}\n"
+                .formatted(name, fields));
+      }
+      String definitions = "entities: [{name: courier, key: id, type: int64}]\n" + sources + views;
+      cluster.runForJson(
+          "apply", Files.writeString(directory.resolve("large.yaml"), definitions), "--wait");
+      admin
+          .createTopics(
+              tables.keySet().stream()
+                  .map(name -> new NewTopic("shop.public." + name, 1, (short) 1))
+                  .toList())
+          .all()
+          .get();
+      debezium.startConnectors(broker.getAddress(), Map.of("shop", ""));
+
+      for (String name : tables.keySet()) {
+        try (KafkaIngester ingester = startIngester(client, broker, name);
+            FeatureReader reader = client.openViewReader(name, 1)) {
+          Supplier<FeatureVector> readRow = () -> reader.getVector(Map.of("id", 1L));
+          await(name).atMost(TIMEOUT).until(() -> readRow.get().getValue(1) != null);
+          Object expected = readRow.get().getValue(1);
+
+          debezium.runSql("UPDATE %s SET x = 2".formatted(name));
+
+          if (name.startsWith("full")) {
+            await(name)
+                .atMost(TIMEOUT)
+                .until(() -> Long.valueOf(2).equals(readRow.get().getValue(0)));
+          } else {
+            assertThat(ingester.getTermination())
+                .as(name)
+                .failsWithin(TIMEOUT)
+                .withThrowableOfType(ExecutionException.class)
+                .withMessageContaining("REPLICA IDENTITY FULL");
+          }
+          assertThat(readRow.get().getValue(1))
+              .as(name)
+              .usingRecursiveComparison()
+              .isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  /** {@code value} is SQL for more than 2 kB. */
+  private record LargeColumn(String databaseType, String type, String value) {
+    static LargeColumn createArray(String databaseType, String type, String element) {
+      return new LargeColumn(
+          databaseType + "[]",
+          "list<" + type + ">",
+          "(SELECT array_agg(%s) FROM generate_series(1, 3000) i)".formatted(element));
+    }
+
+    String formatTable(String name, String identity) {
+      return """
+          CREATE TABLE %1$s (id bigint PRIMARY KEY, x bigint, large %2$s);
+          ALTER TABLE %1$s ALTER large SET STORAGE EXTERNAL, REPLICA IDENTITY %3$s;
+          INSERT INTO %1$s VALUES (1, 1, %4$s)"""
+          .formatted(name, databaseType, identity, value);
+    }
+  }
+
+  private static KafkaIngester startIngester(
+      GenlockClient client, TestBroker broker, String table) {
+    IngestSettings settings =
+        new IngestSettings(
+            new GenerationName(table + "_rows", 1),
+            null,
+            IngestSettings.DEFAULT_WRITER_NAME,
+            "shop.public." + table,
+            null,
+            null,
+            IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS,
+            Map.of("bootstrap.servers", broker.getAddress()),
+            RecordFormat.JSON,
+            null,
+            null,
+            null,
+            MissingRevisionPolicy.STOP,
+            null,
+            Envelope.DEBEZIUM,
+            StopOverrides.NONE);
+    return KafkaIngester.start(client, settings, new SimpleMeterRegistry());
   }
 
   private void assertRunning() throws IOException {
