@@ -2,6 +2,7 @@ package dev.genlock.registry.migration;
 
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.registry.catalog.generation.AsOfTimes;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.TieOrderRules;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -18,7 +19,10 @@ public final class CatalogUpgrade {
 
   /** Returns the steps in the order in which they run. */
   private static List<UpgradeStep> listSteps() {
-    return List.of(TieOrderRules::alignLinkedGenerations, SourceManager::upgradeSources);
+    return List.of(
+        TieOrderRules::alignLinkedGenerations,
+        SourceManager::upgradeSources,
+        AsOfTimes::roundEarlierVersions);
   }
 
   /** Returns {@code state} at cluster version 5, and raises {@code image} to that version. */
