@@ -18,6 +18,8 @@ import dev.genlock.protocol.admin.SealLoadReply;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -155,13 +157,15 @@ public final class FileLoader {
     }
   }
 
-  /** A snapshot of an event source holds every event, so by default it starts at its oldest. */
+  /** By default, a snapshot of an event source starts where its events last resume. */
   private @Nullable Instant findSnapshotStart(RowStatistics rows) {
-    return request.completeSince() == null
-            && source.definition().isEventSource()
-            && rows.getRowCount() > 0
-        ? Timestamps.toInstant(rows.getOldestEventTimeMicros())
-        : request.completeSince();
+    NavigableSet<Long> starts = rows.listEventRunStarts();
+    if (request.completeSince() != null || starts.isEmpty()) {
+      return request.completeSince();
+    }
+    Optional.ofNullable(EventRuns.describePauses(source.definition().name(), starts))
+        .ifPresent(warnings::add);
+    return Timestamps.toInstant(starts.last());
   }
 
   /** Repeats the checks of the seal, which follows the writes. */

@@ -29,7 +29,7 @@ final class LoadInput implements AutoCloseable {
   private final TiedRows tiedRows;
   private final List<String> fileVersions;
   private final BlockSpool spool = new BlockSpool();
-  private final RowStatistics validated = new RowStatistics();
+  private final RowStatistics validated;
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
 
   /** A replace serves only each key's newest row, which older ones must not mask in the check. */
@@ -39,6 +39,7 @@ final class LoadInput implements AutoCloseable {
 
   LoadInput(
       DuckDatabase database, SourceGeneration source, LoadRequest request, long loadTimeMicros) {
+    validated = new RowStatistics(source.definition());
     this.source = source;
     profiles = new ColumnProfiles(source.definition());
     profilesNewestRows = request.mode() == LoadMode.REPLACE && !source.definition().isEventSource();

@@ -1,13 +1,17 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A summary of the rows of a load, independent of the order of blocks. Thread-safe. */
 final class RowStatistics {
@@ -18,20 +22,26 @@ final class RowStatistics {
   private final AtomicLong rowBytes = new AtomicLong();
 
   private final AtomicLong newestEventTimeMicros = new AtomicLong(Long.MIN_VALUE);
-  private final AtomicLong oldestEventTimeMicros = new AtomicLong(Long.MAX_VALUE);
   private final Set<Long> sampledKeyHashes = ConcurrentHashMap.newKeySet();
 
   private final RowSampler sampler = new RowSampler();
 
+  private final @Nullable EventRuns eventRuns;
+
+  RowStatistics(SourceDefinition source) {
+    eventRuns = source.isEventSource() ? new EventRuns(source) : null;
+  }
+
   void addBlock(RowBlockWriter block) {
     byte[] bytes = block.getBuffer();
     long newestMicros = Long.MIN_VALUE;
-    long oldestMicros = Long.MAX_VALUE;
     long byteCount = 0;
     for (RowBlockReader row = new RowBlockReader(bytes, 0, block.size()); row.next(); ) {
       long eventMicros = RowHeader.getEventTimeMicros(bytes, row.getRowOffset());
       newestMicros = Math.max(newestMicros, eventMicros);
-      oldestMicros = Math.min(oldestMicros, eventMicros);
+      if (eventRuns != null && !RowHeader.isTombstone(bytes, row.getRowOffset())) {
+        eventRuns.addEvent(eventMicros);
+      }
       byteCount += row.getKeyLength() + row.getRowLength();
       long hash = KeyHash.compute(bytes, row.getKeyOffset(), row.getKeyLength());
       // The retraction of an event is no valid row until it is copied to the groupings.
@@ -47,7 +57,6 @@ final class RowStatistics {
     rowCount.addAndGet(block.getRowCount());
     rowBytes.addAndGet(byteCount);
     newestEventTimeMicros.accumulateAndGet(newestMicros, Math::max);
-    oldestEventTimeMicros.accumulateAndGet(oldestMicros, Math::min);
   }
 
   long getRowCount() {
@@ -59,9 +68,9 @@ final class RowStatistics {
     return newestEventTimeMicros.get();
   }
 
-  /** Returns {@code Long.MAX_VALUE} if there are no rows. */
-  long getOldestEventTimeMicros() {
-    return oldestEventTimeMicros.get();
+  /** Returns {@link EventRuns#listStarts}, which is empty unless the rows hold events. */
+  NavigableSet<Long> listEventRunStarts() {
+    return eventRuns == null ? new TreeSet<>() : eventRuns.listStarts();
   }
 
   long estimateKeyCount() {

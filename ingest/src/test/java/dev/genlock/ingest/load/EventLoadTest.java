@@ -94,8 +94,20 @@ class EventLoadTest extends LoadFixture {
 
     loadFiles(target, createRequest(file, LoadMode.MERGE, since));
     assertThat(target.seals.getLast().completeSince()).isEqualTo(since);
-    loadFiles(target, createRequest(file, LoadMode.REPLACE, null));
-    assertThat(target.replaces.getLast().completeSince()).isEqualTo("2020-01-01T00:00:00Z");
+  }
+
+  @Test
+  void snapshotStartsAfterItsLastPauseByDefault() {
+    String events = "1,a,1,2020-01-01T00:09:00Z,,\n1,a,2,2020-01-01T00:19:00Z,,\n";
+    String file = writeText("a.csv", HEADER + events);
+    assertThat(loadFiles(target, createRequest(file, LoadMode.REPLACE, null)).warnings())
+        .noneMatch(warning -> warning.contains("max_idle"));
+    assertThat(target.replaces.getLast().completeSince()).isEqualTo("2020-01-01T00:09:00Z");
+
+    file = writeText("b.csv", HEADER + events + "1,a,3,2009-01-01,,\n");
+    assertThat(loadFiles(target, createRequest(file, LoadMode.REPLACE, null)).warnings())
+        .anyMatch(warning -> warning.contains("2009-01-01") && warning.contains("max_idle"));
+    assertThat(target.replaces.getLast().completeSince()).isEqualTo("2020-01-01T00:09:00Z");
   }
 
   private static SourceDefinition parseSource(String columns) {
