@@ -215,7 +215,9 @@ final class ContinuityStep implements CatalogStep {
             ? InputInterval.UNSTARTED
             : convertInterval(parts, progress.baseline()),
         null,
-        checkpoint);
+        checkpoint,
+        List.of(),
+        0);
   }
 
   /** Returns the inputs that the last checkpoints of {@code writer} covered. */

@@ -9,6 +9,8 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,5 +96,40 @@ class UnprovedProgressTest extends ContinuityFixture {
     target.push(1);
 
     assertThat(RestoreFixture.listGaps(target)).hasSize(idleMinutes > 10 ? 1 : 0);
+  }
+
+  private void checkpointPartitions(int generation, String writer, long token, String... names) {
+    Map<String, Long> positions = new TreeMap<>();
+    List.of(names).forEach(name -> positions.put(name, 5L));
+    call(createCheckpoint(generation, writer, token, positions, BEGINNING, null, List.of(), null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void restartedJobDoesNotVouchForAPartitionThatItNoLongerNames(int generation) {
+    addColumns("added");
+    checkpointPartitions(generation, "job", openWriter(generation, "job"), "a", "b");
+    repeatEveryMinute(
+        12, () -> checkpointPartitions(generation, "job", openWriter(generation, "job"), "a"));
+    assertNotMaintained(INPUT_LAGGING, "writer job has not named the partitions b");
+
+    long token = openWriter(generation, "job");
+    checkpointPartitions(generation, "job", token, "b");
+    repeatEveryMinute(12, () -> checkpointPartitions(generation, "job", token, "a"));
+    assertCanRollBack();
+  }
+
+  @Test
+  void rescalingMayHandAPartitionToAnotherWriter() {
+    checkpointPartitions(1, "first", openWriter(1, "first"), "a", "b");
+    long firstToken = openWriter(1, "first");
+    long secondToken = openWriter(1, "second");
+    repeatEveryMinute(
+        12,
+        () -> {
+          checkpointPartitions(1, "first", firstToken, "a");
+          checkpointPartitions(1, "second", secondToken, "b");
+        });
+    assertCanRollBack();
   }
 }

@@ -350,7 +350,8 @@ public record Continuity(
         && (!input.isPush() || reachedMicros < nowMicros - source.getMaxPushPauseMicros());
   }
 
-  private boolean isLate(long reachedMicros) {
+  /** Returns whether {@code reachedMicros} is more than {@code max_lag} ago. */
+  public boolean isLate(long reachedMicros) {
     return source.definition().maxLag() != null
         && reachedMicros < nowMicros - source.getMaxLagMicros();
   }

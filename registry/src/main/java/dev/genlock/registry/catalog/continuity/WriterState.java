@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.Timestamps;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param openedMicros when its last session was opened
  * @param interval what its last checkpoint has stated about {@code input}
  * @param loss the last records that it has reported as lost, which no later statement includes
+ * @param omittedPartitions those of earlier sessions that its last session has not named yet
+ * @param omittedSinceMicros when the first session opened that has not named them
  */
 @Copyable
 public record WriterState(
@@ -32,8 +35,15 @@ public record WriterState(
     long openedMicros,
     InputInterval interval,
     @Nullable Gap loss,
-    @Nullable Checkpoint checkpoint)
+    @Nullable Checkpoint checkpoint,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> omittedPartitions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long omittedSinceMicros)
     implements WriterStateBuilder.With {
+
+  /** Releases before 0.4.1 stored no {@code omittedPartitions}. */
+  public WriterState {
+    omittedPartitions = omittedPartitions == null ? List.of() : omittedPartitions;
+  }
 
   public enum Status {
     /** The session has not yet reported one of the saved positions. */
@@ -64,7 +74,8 @@ public record WriterState(
       @Nullable String lastRejection) {}
 
   public static WriterState create(String name) {
-    return new WriterState(name, name, 0, Status.CLOSED, 0, InputInterval.UNSTARTED, null, null);
+    return new WriterState(
+        name, name, 0, Status.CLOSED, 0, InputInterval.UNSTARTED, null, null, List.of(), 0);
   }
 
   public boolean isOpen() {
@@ -73,6 +84,11 @@ public record WriterState(
 
   public SortedMap<String, Long> getPositions() {
     return checkpoint == null ? new TreeMap<>() : checkpoint.positions();
+  }
+
+  /** Returns whether its last session has named {@code partition}. */
+  public boolean readsPartition(String partition) {
+    return getPositions().containsKey(partition) && !omittedPartitions.contains(partition);
   }
 
   public byte @Nullable [] decodeResumeState() {
@@ -94,8 +110,20 @@ public record WriterState(
 
   public WriterState withOpenedSession(String newInput, long newToken, long nowMicros) {
     InputInterval kept = newInput.equals(input) ? interval : InputInterval.UNSTARTED;
+    // A writer with a resume state, such as an ingest node, accounts for its partitions itself.
+    boolean resumesPartitions =
+        newInput.equals(input) && status != Status.ENDED && decodeResumeState() == null;
     return new WriterState(
-        name, newInput, newToken, Status.OPENED, nowMicros, kept, loss, checkpoint);
+        name,
+        newInput,
+        newToken,
+        Status.OPENED,
+        nowMicros,
+        kept,
+        loss,
+        checkpoint,
+        resumesPartitions ? List.copyOf(getPositions().keySet()) : List.of(),
+        omittedPartitions.isEmpty() ? nowMicros : omittedSinceMicros);
   }
 
   public WriterState withToken(long newToken, Status newStatus) {
@@ -144,7 +172,19 @@ public record WriterState(
         newLoss != null && newLoss.endMicros() >= sinceMicros
             ? new InputInterval(newLoss.endMicros(), untilMicros, newLoss.reason())
             : new InputInterval(sinceMicros, untilMicros, cause);
-    return new WriterState(name, input, token, newStatus, openedMicros, stated, newLoss, next);
+    return new WriterState(
+        name,
+        input,
+        token,
+        newStatus,
+        openedMicros,
+        stated,
+        newLoss,
+        next,
+        omittedPartitions.stream()
+            .filter(partition -> !namedPartitions.contains(partition))
+            .toList(),
+        omittedSinceMicros);
   }
 
   private static long clampTime(@Nullable Instant time, long nowMicros) {

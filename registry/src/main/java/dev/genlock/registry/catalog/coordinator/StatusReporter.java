@@ -29,6 +29,7 @@ import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.rollout.ComparisonPlanner;
 import dev.genlock.registry.catalog.rollout.Gates;
+import dev.genlock.registry.catalog.rollout.OmittedPartitions;
 import dev.genlock.registry.catalog.rollout.PinReasons;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
@@ -191,6 +192,7 @@ final class StatusReporter {
     SourceProgress progress = continuity.progress();
     List<String> problems =
         new ArrayList<>(continuity.listLags().stream().map(Refusal::message).toList());
+    OmittedPartitions.listRefusals(editor, continuity).forEach(lag -> problems.add(lag.message()));
     gates.listMissedRows(continuity.source()).forEach(missed -> problems.add(missed.message()));
     boolean lagging = !problems.isEmpty();
     if (!progress.complete()) {

@@ -149,6 +149,7 @@ public final class Gates {
                 ? new EventCoverage(continuity)
                     .listRefusals(RouteFeatures.limitView(view.definition(), features))
                 : continuity.listRefusals(view.definition().maxStaleness()));
+    failures.addAll(OmittedPartitions.listRefusals(editor, continuity));
     failures.addAll(keyGate.listRefusals(target, Lookbacks.computeMicros(view.definition())));
     for (Refusal refusal : failures) {
       String state =
