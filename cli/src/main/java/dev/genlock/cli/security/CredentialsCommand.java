@@ -56,13 +56,15 @@ public final class CredentialsCommand {
 
   @Command(
       name = "renew",
-      description = "Replace the node key and certificate. Repeat every --host.")
+      description =
+          "Replace the node key and certificate. Without --host, the hosts stay the same.")
   void renewCertificate(@Mixin Target target, @Mixin Output output) {
     Authority authority = new Authority(target.directory.toAbsolutePath());
     authority.renewNodeCertificate(target.hosts);
     output.printResult(
         Paths.of(authority),
         () ->
-            "Copy " + authority.getNodeDirectory() + " to each node, and restart them one by one.");
+            "The certificate is valid for: %s%nCopy %s to each node, and restart them one by one."
+                .formatted(String.join(", ", authority.readHosts()), authority.getNodeDirectory()));
   }
 }

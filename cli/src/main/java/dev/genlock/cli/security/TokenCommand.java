@@ -109,7 +109,11 @@ public final class TokenCommand {
       throw GenlockException.invalidArgument("ID must be the UUID that 'token issue' printed");
     }
     target.getAuthority().revokeToken(UUID.fromString(id));
-    printFileToCopy(target, NodeCredentials.REVOKED_TOKENS_FILE, output);
+    printFileToCopy(
+        target,
+        NodeCredentials.REVOKED_TOKENS_FILE,
+        " and " + NodeCredentials.TOKEN_KEYS_FILE,
+        output);
   }
 
   @Command(name = "rotate-key", description = "Sign later tokens with a new key.")
@@ -119,13 +123,18 @@ public final class TokenCommand {
           boolean revokeAll,
       @Mixin Output output) {
     target.getAuthority().rotateTokenKey(!revokeAll);
-    printFileToCopy(target, NodeCredentials.TOKEN_KEYS_FILE, output);
+    printFileToCopy(target, NodeCredentials.TOKEN_KEYS_FILE, "", output);
   }
 
-  private static void printFileToCopy(Target target, String fileName, Output output) {
+  private static void printFileToCopy(
+      Target target, String fileName, String otherFiles, Output output) {
     Path file = target.getAuthority().getNodeDirectory().resolve(fileName);
     output.printResult(
         Map.of("file", file.toString()),
-        () -> "Copy " + file + " to each node. It takes effect within 3 s, without a restart.");
+        () ->
+            "Copy "
+                + file
+                + otherFiles
+                + " to each node. It takes effect within 3 s, without a restart.");
   }
 }

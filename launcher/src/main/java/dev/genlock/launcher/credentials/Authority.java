@@ -6,9 +6,11 @@ import dev.genlock.protocol.security.ClientCredentials;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.security.PemFiles;
 import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.security.RevocationFile;
 import dev.genlock.protocol.security.Token;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,23 +96,59 @@ public record Authority(Path directory) {
   }
 
   public void revokeToken(UUID tokenId) {
-    Path file = getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
-    // An append keeps the id of a concurrent revocation. The last line may lack its newline.
-    applyChange(
-        () ->
-            Files.writeString(
-                file, "\n" + tokenId + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC));
+    applyLockedChange(() -> addRevocations(tokenId + "\n"));
   }
 
   /** Signs later tokens with a new key. Earlier tokens stay valid if {@code keepOldKeys}. */
   public void rotateTokenKey(boolean keepOldKeys) {
-    String oldKeys = PemFiles.readText(getNodeDirectory().resolve(NodeCredentials.TOKEN_KEYS_FILE));
-    applyChange(() -> createTokenKey(keepOldKeys ? oldKeys : ""));
+    applyLockedChange(
+        () -> {
+          // The marker is not added, because the nodes may get no new file of revocations.
+          String oldText = PemFiles.readText(getPublicKeysFile());
+          String marker = RevocationFile.hasKeysMarker(oldText) ? RevocationFile.KEYS_MARKER : "";
+          createTokenKey(marker, keepOldKeys ? oldText.replace(marker, "") : "");
+          if (!keepOldKeys) {
+            // A truncated list is complete again, because no earlier token is valid.
+            writePrivateFile(getRevocationsFile(), readRemainingRevocations().formatWithCount(""));
+          }
+        });
   }
 
-  /** Replaces the node key and certificate. Nodes with the old and the new one trust each other. */
+  /**
+   * Replaces the node key and certificate. Nodes with the old and the new one trust each other.
+   *
+   * @param hosts as for {@link #create}; if empty, those of the present certificate
+   */
   public void renewNodeCertificate(List<String> hosts) {
-    applyChange(() -> createNodeCertificate(hosts));
+    applyLockedChange(
+        () -> {
+          addRevocations("");
+          createNodeCertificate(hosts.isEmpty() ? readHosts() : hosts);
+        });
+  }
+
+  /** Returns the names and addresses in the node certificate. */
+  public List<String> readHosts() {
+    return Certificates.listHosts(PemFiles.readCertificates(getCertificateFile()).getFirst());
+  }
+
+  private RevocationFile readRemainingRevocations() {
+    try {
+      return RevocationFile.read(getRevocationsFile());
+    } catch (GenlockException unreadable) {
+      return new RevocationFile(getRevocationsFile(), "");
+    }
+  }
+
+  /** Also makes the nodes require the count in the file, which earlier releases did not write. */
+  private void addRevocations(String lines) throws IOException {
+    RevocationFile revocations = RevocationFile.read(getRevocationsFile());
+    revocations.checkCount(getPublicKeysFile());
+    writePrivateFile(getRevocationsFile(), revocations.formatWithCount(lines));
+    String keysText = PemFiles.readText(getPublicKeysFile());
+    if (!RevocationFile.hasKeysMarker(keysText)) {
+      writePrivateFile(getPublicKeysFile(), RevocationFile.KEYS_MARKER + keysText);
+    }
   }
 
   /** Replaces {@code file} atomically with one that only its owner can read. */
@@ -156,8 +194,9 @@ public record Authority(Path directory) {
       Files.writeString(file, certificate, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
     }
     createNodeCertificate(hosts);
-    createTokenKey("");
-    writePrivateFile(getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE), "");
+    createTokenKey(RevocationFile.KEYS_MARKER, "");
+    writePrivateFile(
+        getRevocationsFile(), new RevocationFile(getRevocationsFile(), "").formatWithCount(""));
     writePrivateFile(
         getAdminTokenFile(),
         issueToken("admin", List.of(Principal.ADMIN), ADMIN_TOKEN_VALIDITY).text() + "\n");
@@ -171,17 +210,32 @@ public record Authority(Path directory) {
             PemFiles.readCertificates(getCaFile()).getFirst(),
             PemFiles.readPrivateKey(getCaKeyFile(), "EC"),
             keys.getPublic(),
-            Stream.concat(DEFAULT_HOSTS.stream(), hosts.stream()).distinct().toList());
+            Stream.concat(DEFAULT_HOSTS.stream(), hosts.stream()).toList());
     writePrivateKey(getNodeDirectory().resolve(NodeCredentials.KEY_FILE), keys.getPrivate());
-    writePrivateFile(getNodeDirectory().resolve(NodeCredentials.CERTIFICATE_FILE), certificate);
+    writePrivateFile(getCertificateFile(), certificate);
   }
 
-  private void createTokenKey(String otherPublicKeys) throws IOException, GeneralSecurityException {
+  private void createTokenKey(String header, String otherPublicKeys)
+      throws IOException, GeneralSecurityException {
     KeyPair keys = KeyPairGenerator.getInstance(Token.ALGORITHM).generateKeyPair();
     writePrivateFile(
-        getNodeDirectory().resolve(NodeCredentials.TOKEN_KEYS_FILE),
-        PemFiles.format(PemFiles.PUBLIC_KEY, keys.getPublic().getEncoded()) + otherPublicKeys);
+        getPublicKeysFile(),
+        header
+            + PemFiles.format(PemFiles.PUBLIC_KEY, keys.getPublic().getEncoded())
+            + otherPublicKeys);
     writePrivateKey(getTokenKeyFile(), keys.getPrivate());
+  }
+
+  private Path getCertificateFile() {
+    return getNodeDirectory().resolve(NodeCredentials.CERTIFICATE_FILE);
+  }
+
+  private Path getPublicKeysFile() {
+    return getNodeDirectory().resolve(NodeCredentials.TOKEN_KEYS_FILE);
+  }
+
+  private Path getRevocationsFile() {
+    return getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
   }
 
   private Path getCaKeyFile() {
@@ -200,6 +254,19 @@ public record Authority(Path directory) {
 
   private static void writePrivateKey(Path file, Key key) throws IOException {
     writePrivateFile(file, PemFiles.format(PemFiles.PRIVATE_KEY, key.getEncoded()));
+  }
+
+  /** Excludes the changes of other processes, so that no concurrent revocation is lost. */
+  private void applyLockedChange(Change change) {
+    Path lockFile = directory.resolve(".lock");
+    applyChange(
+        () -> {
+          try (FileChannel channel =
+                  FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+              FileLock _ = channel.lock()) {
+            change.apply();
+          }
+        });
   }
 
   private void applyChange(Change change) {

@@ -11,12 +11,16 @@ import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -39,6 +43,8 @@ final class Certificates {
   /** Covers a node whose clock is behind the issuer's. */
   private static final Duration BACKDATING = Duration.ofDays(1);
 
+  private static final Set<Object> HOST_NAME_TYPES =
+      Set.of(GeneralName.dNSName, GeneralName.iPAddress);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private Certificates() {}
@@ -57,7 +63,8 @@ final class Certificates {
       throws IOException, GeneralSecurityException {
     X500Principal name = new X500Principal("CN=" + NodeCredentials.NODE_NAME);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-    GeneralName[] names = hosts.stream().map(Certificates::convertHost).toArray(GeneralName[]::new);
+    GeneralName[] names =
+        hosts.stream().map(Certificates::convertHost).distinct().toArray(GeneralName[]::new);
     return sign(
         createBuilder(authority.getSubjectX500Principal(), name, key, NODE_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
@@ -69,6 +76,20 @@ final class Certificates {
                 false,
                 new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey())),
         authorityKey);
+  }
+
+  /** Returns the DNS names and IP addresses of {@code certificate}. */
+  static List<String> listHosts(X509Certificate certificate) {
+    try {
+      return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+          .flatMap(Collection::stream)
+          .filter(name -> HOST_NAME_TYPES.contains(name.getFirst()))
+          .map(name -> (String) name.get(1))
+          .toList();
+    } catch (CertificateParsingException e) {
+      throw GenlockException.invalidArgument(
+          "cannot read the hosts of the node certificate; pass each as --host: " + e.getMessage());
+    }
   }
 
   static GeneralName convertHost(String host) {

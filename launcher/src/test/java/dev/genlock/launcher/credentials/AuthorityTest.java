@@ -10,6 +10,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.security.PemFiles;
 import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.security.RevocationFile;
 import dev.genlock.protocol.security.TokenVerifier;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -87,6 +88,17 @@ class AuthorityTest {
   }
 
   @Test
+  void renewalKeepsTheHostsUnlessItNamesOthers() {
+    authority.renewNodeCertificate(List.of("*.gateways.example", "10.0.0.1"));
+    List<String> hosts = authority.readHosts();
+    assertThat(hosts).contains("*.gateways.example", "10.0.0.1").doesNotContain("gateway.example");
+
+    authority.renewNodeCertificate(List.of());
+
+    assertThat(authority.readHosts()).isEqualTo(hosts);
+  }
+
+  @Test
   void cachedTokenExpires() {
     String token = issueToken("monitor").text();
     assertThat(verifier.authenticate(token).getName()).isEqualTo("ana");
@@ -147,6 +159,47 @@ class AuthorityTest {
   }
 
   @Test
+  void nodeDoesNotStartWithAnyTruncatedCopyOfTheRevocations() throws IOException {
+    authority.revokeToken(UUID.randomUUID());
+    authority.rotateTokenKey(true);
+    authority.revokeToken(UUID.randomUUID());
+    Path file = authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
+    String text = Files.readString(file).stripTrailing();
+
+    for (int length = text.length() - 1; length >= 0; length--) {
+      Files.writeString(file, text.substring(0, length));
+      assertThatThrownBy(() -> NodeCredentials.read(authority.getNodeDirectory()))
+          .hasMessageContainingAll(file.toString(), "copy it again");
+    }
+    assertThatThrownBy(() -> authority.revokeToken(UUID.randomUUID()))
+        .hasMessageContaining("--revoke-all");
+
+    authority.rotateTokenKey(false);
+    assertThat(NodeCredentials.read(authority.getNodeDirectory()).getExpiry()).isAfter(now);
+  }
+
+  @Test
+  void credentialsOfRelease4MayHaveAnEmptyListUntilTheirFirstRevocation() throws IOException {
+    writeRevocationsOfRelease4("");
+    authority.rotateTokenKey(true);
+    assertThat(NodeCredentials.read(authority.getNodeDirectory()).getExpiry()).isAfter(now);
+
+    authority.revokeToken(UUID.randomUUID());
+    Files.writeString(
+        authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE), "");
+
+    assertThatThrownBy(() -> NodeCredentials.read(authority.getNodeDirectory()))
+        .hasMessageContaining("lacks its first line");
+  }
+
+  private void writeRevocationsOfRelease4(String text) throws IOException {
+    Path keysFile = authority.getNodeDirectory().resolve(NodeCredentials.TOKEN_KEYS_FILE);
+    Files.writeString(keysFile, Files.readString(keysFile).replace(RevocationFile.KEYS_MARKER, ""));
+    Files.writeString(
+        authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE), text);
+  }
+
+  @Test
   void revocationsHoldAfterAnEditOrAFailedAppend() throws IOException {
     for (String format :
         List.of(
@@ -154,9 +207,7 @@ class AuthorityTest {
             "%s\n0123", "\uFEFF%s\r\n", "%s # laptop\n", "01234567-0123-0123-0123-0123%s\n")) {
       Authority.IssuedToken first = issueToken("admin");
       Authority.IssuedToken second = issueToken("admin");
-      Files.writeString(
-          authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE),
-          format.replace("%s", first.claims().jti()));
+      writeRevocationsOfRelease4(format.replace("%s", first.claims().jti()));
 
       authority.revokeToken(UUID.fromString(second.claims().jti()));
       verifier.reload();

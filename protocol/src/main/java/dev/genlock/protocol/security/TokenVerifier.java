@@ -8,12 +8,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +22,6 @@ import org.slf4j.LoggerFactory;
 public final class TokenVerifier implements Authenticator {
   private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
   private static final int MAX_CACHED_TOKEN_COUNT = 20_000;
-  private static final Pattern INCOMPLETE_ID = Pattern.compile("[0-9a-f-]{1,35}");
-
-  /** Matches may overlap, because an id can follow the start of another. */
-  private static final Pattern TOKEN_ID =
-      Pattern.compile("(?=(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}))");
 
   private record Verified(Token token, Principal principal) {}
 
@@ -45,7 +37,9 @@ public final class TokenVerifier implements Authenticator {
     this.keysFile = keysFile;
     this.revocationsFile = revocationsFile;
     this.clock = clock;
-    state = readState();
+    RevocationFile revocations = RevocationFile.read(revocationsFile);
+    checkComplete(revocations);
+    state = readState(revocations);
   }
 
   @Override
@@ -83,13 +77,15 @@ public final class TokenVerifier implements Authenticator {
    */
   public synchronized void reload() {
     try {
-      State next = readState();
+      RevocationFile revocations = RevocationFile.read(revocationsFile);
+      State next = readState(revocations);
       Set<String> revokedIds = new HashSet<>(state.revokedIds);
       revokedIds.addAll(next.revokedIds);
       state =
           new State(next.keys, revokedIds, next.keys.equals(state.keys) ? state.cache : next.cache);
+      checkComplete(revocations);
       if (revokedIds.size() > next.revokedIds.size()) {
-        throw createTruncationError("lacks earlier revocations");
+        throw revocations.createTruncationError("lacks earlier revocations");
       }
       lastReloadError = null;
     } catch (GenlockException e) {
@@ -100,27 +96,16 @@ public final class TokenVerifier implements Authenticator {
     }
   }
 
-  private State readState() {
-    String text = PemFiles.readText(revocationsFile);
-    if (text.contains("\0")) {
-      throw createTruncationError("is not UTF-8 text");
-    }
-    if (INCOMPLETE_ID.matcher(text.substring(text.lastIndexOf('\n') + 1)).matches()) {
-      throw createTruncationError("ends within a token id");
-    }
+  private State readState(RevocationFile revocations) {
     return new State(
         PemFiles.readPublicKeys(keysFile, Token.ALGORITHM),
-        TOKEN_ID
-            .matcher(text.toLowerCase(Locale.ROOT))
-            .results()
-            .map(match -> match.group(1))
-            .collect(Collectors.toSet()),
+        revocations.parseIds(),
         new ConcurrentHashMap<>());
   }
 
-  private GenlockException createTruncationError(String evidence) {
-    return GenlockException.invalidArgument(
-        revocationsFile + " " + evidence + "; copy it again from the credentials directory");
+  private void checkComplete(RevocationFile revocations) {
+    revocations.checkLastLine();
+    revocations.checkCount(keysFile);
   }
 
   private static GenlockException createError(String message) {
