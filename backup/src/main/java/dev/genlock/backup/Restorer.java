@@ -56,6 +56,7 @@ public final class Restorer {
   private final Map<String, AdminRequest.RetentionChange> retentionChanges;
   private final List<List<Erasure>> exports;
   private final List<Erasure> backupErasures;
+  private final LaterErasures laterErasures;
   private final List<VerifiedFile> verifiedFiles;
 
   /** Verifies every file of the backup, without a cluster. */
@@ -72,6 +73,11 @@ public final class Restorer {
     retentionChanges = retentions.listChanges();
     exports = readExports(options.erasureLocations(), directory);
     backupErasures = directory.readErasures();
+    laterErasures =
+        new LaterErasures(
+            exports,
+            backupErasures,
+            Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time())));
     progress.startPhase("Verifying", index.countRows());
     verifiedFiles = verifyFiles();
   }
@@ -81,14 +87,12 @@ public final class Restorer {
     List<byte[]> catalogParts = CatalogReply.splitCatalog(catalog);
     retentions.checkExpiry(client.getClusterTimeMicros());
     List<Erasure> erasures =
-        ErasureManager.extendToBackupRows(
+        laterErasures.raiseTimes(
             ErasureManager.selectRestoredErasures(
                 backupErasures,
                 exports,
                 decodedCatalog.state().purgedErasureEpoch(),
-                records -> canImportErasures(client, records)),
-            backupErasures,
-            Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time())));
+                records -> canImportErasures(client, records)));
     int uploadedCount = catalogParts.size() - 1;
     for (int partIndex = 0; partIndex < uploadedCount; partIndex++) {
       client.callAdmin(
@@ -136,10 +140,14 @@ public final class Restorer {
               new VerifiedFile(
                   file,
                   directory.verifyRows(
-                      file.name(),
-                      block ->
-                          progress.addRows(retentions.recordRows(file.table().tableId(), block)))));
+                      file.name(), block -> recordRows(file.table().tableId(), block))));
     }
+  }
+
+  private void recordRows(int sourceId, byte[] block) {
+    laterErasures.recordRows(
+        Objects.requireNonNull(decodedCatalog.image().sources().get(sourceId)).definition(), block);
+    progress.addRows(retentions.recordRows(sourceId, block));
   }
 
   private void readBlocks(BiConsumer<CatalogReply.SourceTable, byte[]> consumer)

@@ -17,6 +17,8 @@ import java.util.Objects;
  * @param coversStoredRows whether the time alone decides. Otherwise, as always below cluster
  *     version 3, shards also remove the rows with a later date that were written before {@code
  *     epoch}.
+ * @param hasInt64Keys whether the entity had only the type int64 at the erasure. The record then
+ *     also covers each string key that converts to one of its keys, such as "007" for 7.
  */
 @Copyable
 public record Erasure(
@@ -26,13 +28,14 @@ public record Erasure(
     String entityName,
     byte[] hashKey,
     byte[] digests,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean coversStoredRows)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean coversStoredRows,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasInt64Keys)
     implements ErasureBuilder.With {
   public static final int MAX_KEY_COUNT = 4096;
 
   public Erasure(
       long id, long epoch, long timeMicros, String entityName, byte[] hashKey, byte[] digests) {
-    this(id, epoch, timeMicros, entityName, hashKey, digests, false);
+    this(id, epoch, timeMicros, entityName, hashKey, digests, false, false);
   }
 
   /**
@@ -67,6 +70,7 @@ public record Erasure(
         && epoch == erasure.epoch
         && timeMicros == erasure.timeMicros
         && coversStoredRows == erasure.coversStoredRows
+        && hasInt64Keys == erasure.hasInt64Keys
         && entityName.equals(erasure.entityName)
         && Arrays.equals(hashKey, erasure.hashKey)
         && Arrays.equals(digests, erasure.digests);

@@ -2,6 +2,8 @@ package dev.genlock.core.image;
 
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
@@ -10,6 +12,7 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.core.row.ValueText;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +39,18 @@ public final class ErasureIndex {
 
   private static final int DIGEST_LENGTH = ErasureHasher.DIGEST_LENGTH;
 
+  /** Matches all text that converts to an int64, and spares other ids the cost of an exception. */
+  private static final Pattern NUMBER = Pattern.compile("[-+.eE\\d\\s]+");
+
   private final List<Erasure> erasures = new ArrayList<>();
   private final Map<String, Entity> entities = new HashMap<>();
   private final Map<ByteBuffer, ErasureHasher> hashers = new HashMap<>();
 
   /** 0, or the position of a digest: the index of its erasure plus 1, and then its own index. */
   private long[] slots = new long[16];
+
+  /** By digest, the newest record with int64 keys, if the digest's slot has one without them. */
+  private final Map<ByteBuffer, Erasure> shadowedInt64Erasures = new HashMap<>();
 
   private int keyCount;
   private long newestEpoch;
@@ -50,21 +60,27 @@ public final class ErasureIndex {
     /** By the name of a record, which may be qualified by a type. */
     final Map<String, Set<ErasureHasher>> hashersByName = new LinkedHashMap<>();
 
+    boolean hasInt64Keys;
     long newestEpoch;
     long newestTimeMicros = Long.MIN_VALUE;
   }
 
   /** Returns whether {@code erasure} removes the row, given that it names the row's key. */
   public static boolean isErased(Erasure erasure, byte[] row, int offset, int length) {
-    long rowMicros = RowTrailer.getExpiryMicros(row, offset, length);
-    if (!RowTrailer.isPlaceholder(row, offset)) {
-      rowMicros = Math.min(rowMicros, RowHeader.getEventTimeMicros(row, offset));
-    }
+    long rowMicros = getRowMicros(row, offset, length);
     return RowHeader.hasSnapshotTime(row, offset)
         || coversTime(erasure, row, offset, rowMicros)
         || (!erasure.coversStoredRows()
             && mayPrecede(rowMicros, erasure.timeMicros())
             && !RowTrailer.followsLegacyErasure(row, offset, length, erasure.epoch()));
+  }
+
+  /** Returns the earliest time of an erasure that removes the row. */
+  public static long getRowMicros(byte[] row, int offset, int length) {
+    long expiryMicros = RowTrailer.getExpiryMicros(row, offset, length);
+    return RowTrailer.isPlaceholder(row, offset)
+        ? expiryMicros
+        : Math.min(expiryMicros, RowHeader.getEventTimeMicros(row, offset));
   }
 
   /** An erasure covers the stream rows of its whole millisecond, whose times do not order them. */
@@ -157,9 +173,7 @@ public final class ErasureIndex {
                   keyCodec
                       .decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())
                       .get(partIndex));
-      if (erasure != null && (newest == null || isNewer(erasure, newest))) {
-        newest = erasure;
-      }
+      newest = selectNewer(newest, erasure);
     }
     return newest;
   }
@@ -176,6 +190,8 @@ public final class ErasureIndex {
       return null;
     }
     Object id = decodeId.get();
+    Object int64Id =
+        entity.hasInt64Keys && id instanceof String text ? convertOtherSpelling(text) : null;
     Erasure newest = null;
     for (Map.Entry<String, Set<ErasureHasher>> named : entity.hashersByName.entrySet()) {
       String recordName = named.getKey();
@@ -184,17 +200,47 @@ public final class ErasureIndex {
         continue;
       }
       for (ErasureHasher hasher : named.getValue()) {
-        long slot = slots[findSlot(hasher.computeDigest(recordName, id), 0)];
-        if (slot != 0 && (newest == null || isNewer(getErasure(slot), newest))) {
-          newest = getErasure(slot);
+        newest = selectNewer(newest, findErasure(hasher.computeDigest(recordName, id)));
+        if (int64Id != null && recordName.equals(name)) {
+          newest = selectNewer(newest, findInt64Erasure(hasher.computeDigest(name, int64Id)));
         }
       }
     }
     return newest;
   }
 
+  private @Nullable Erasure findErasure(byte[] digest) {
+    long slot = slots[findSlot(digest, 0)];
+    return slot == 0 ? null : getErasure(slot);
+  }
+
+  private @Nullable Erasure findInt64Erasure(byte[] digest) {
+    Erasure erasure = findErasure(digest);
+    return erasure == null || erasure.hasInt64Keys()
+        ? erasure
+        : shadowedInt64Erasures.get(ByteBuffer.wrap(digest));
+  }
+
+  /** Returns the int64 key that {@code id} converts to, unless {@code id} is its decimal text. */
+  private static @Nullable Object convertOtherSpelling(String id) {
+    if (!NUMBER.matcher(id).matches()) {
+      return null;
+    }
+    try {
+      Object int64Id = ValueText.convertValue(ValueType.INT64, id);
+      return String.valueOf(int64Id).equals(id) ? null : int64Id;
+    } catch (GenlockException notAnInt64) {
+      return null;
+    }
+  }
+
+  private static @Nullable Erasure selectNewer(@Nullable Erasure a, @Nullable Erasure b) {
+    return a == null || (b != null && isNewer(b, a)) ? b : a;
+  }
+
   /**
-   * Returns the columns of an event that hold erased ids, or null if it has none.
+   * Returns the columns of an event that hold erased ids, or null if it has none. The time alone
+   * decides, because no event precedes an erasure of release 0.2.0.
    *
    * @param otherEntities those of the other groupings, whose ids are the last columns
    */
@@ -215,7 +261,8 @@ public final class ErasureIndex {
                   otherEntities.get(index),
                   RowHeader.getEventTimeMicros(block, offset),
                   () -> Objects.requireNonNull(layout.getValue(block, offset, column)));
-      if (erasure != null && isErased(erasure, block, offset, row.getRowLength())) {
+      if (erasure != null
+          && coversTime(erasure, block, offset, getRowMicros(block, offset, row.getRowLength()))) {
         erasedColumns = erasedColumns == null ? new BitSet() : erasedColumns;
         erasedColumns.set(column);
       }
@@ -237,6 +284,7 @@ public final class ErasureIndex {
   private void clear() {
     erasures.clear();
     entities.clear();
+    shadowedInt64Erasures.clear();
     slots = new long[16];
     keyCount = 0;
     newestEpoch = 0;
@@ -253,6 +301,7 @@ public final class ErasureIndex {
             hashers.computeIfAbsent(
                 ByteBuffer.wrap(erasure.hashKey()),
                 unused -> new ErasureHasher(erasure.hashKey())));
+    entity.hasInt64Keys |= erasure.hasInt64Keys();
     entity.newestEpoch = Math.max(entity.newestEpoch, erasure.epoch());
     entity.newestTimeMicros = Math.max(entity.newestTimeMicros, erasure.timeMicros());
     for (int keyIndex = 0; keyIndex < erasure.getKeyCount(); keyIndex++) {
@@ -262,8 +311,17 @@ public final class ErasureIndex {
       int slotIndex = findSlot(erasure.digests(), keyIndex * DIGEST_LENGTH);
       if (slots[slotIndex] == 0) {
         keyCount++;
-      } else if (!isNewer(erasure, getErasure(slots[slotIndex]))) {
-        continue;
+      } else {
+        Erasure indexed = getErasure(slots[slotIndex]);
+        if (erasure.hasInt64Keys() != indexed.hasInt64Keys()) {
+          shadowedInt64Erasures.merge(
+              ByteBuffer.wrap(erasure.digests(), keyIndex * DIGEST_LENGTH, DIGEST_LENGTH),
+              erasure.hasInt64Keys() ? erasure : indexed,
+              ErasureIndex::selectNewer);
+        }
+        if (!isNewer(erasure, indexed)) {
+          continue;
+        }
       }
       slots[slotIndex] = (long) erasures.size() << Integer.SIZE | keyIndex;
     }

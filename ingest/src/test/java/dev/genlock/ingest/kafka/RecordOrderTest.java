@@ -245,7 +245,8 @@ class RecordOrderTest extends IngestFixture {
   @Test
   void erasureCoversALaterSnapshotRowThatHasNoTimeOfItsOwn() {
     Erasure erasure =
-        new Erasure(1, 1, MICROS - 3_600_000_000L, "store", new byte[0], new byte[0], true);
+        new Erasure(1, 1, MICROS - 3_600_000_000L, "store", new byte[0], new byte[0])
+            .withCoversStoredRows(true);
     sendRow("a", MICROS, 1);
     runNode();
     byte[] row = generation.findRow("a").clone();

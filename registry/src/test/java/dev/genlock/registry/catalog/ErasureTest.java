@@ -3,9 +3,12 @@ package dev.genlock.registry.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -206,6 +209,25 @@ class ErasureTest extends CatalogFixture {
             call(new AdminRequest.ImportErasures(List.copyOf(host.getImage().erasures().values())))
                 .keyCount())
         .isZero();
+  }
+
+  @Test
+  void erasedInt64KeyCoversItsSpellingsAfterAChangeToString() {
+    call(createErase("4711"));
+    Erasure int64Erasure = getNewestRecord();
+    apply(SOURCE.replace("key: restaurant_id, type: int64", "key: restaurant_id, type: string"));
+    call(createErase("8", "4711"));
+    ErasureIndex index = ErasureIndex.of(call(new AdminRequest.ExportErasures()).records());
+    EntityDefinition entity = new EntityDefinition("restaurant", "restaurant_id", ValueType.STRING);
+
+    assertThat(List.of("004711", "+4711"))
+        .allSatisfy(
+            id -> assertThat(index.findErasure(entity, 0, () -> id)).isEqualTo(int64Erasure));
+    assertThat(index.findErasure(entity, 0, () -> "4711")).isEqualTo(getNewestRecord());
+    assertThat(List.of("008", "004712", "4711-", "a4711"))
+        .allSatisfy(id -> assertThat(index.findErasure(entity, 0, () -> id)).isNull());
+    assertThat(ErasureIndex.of(List.of(int64Erasure)).findErasure(entity, 0, () -> "004711"))
+        .isEqualTo(int64Erasure);
   }
 
   @Test

@@ -21,7 +21,6 @@ import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
@@ -326,16 +325,6 @@ class RestoredCatalogTest extends RestoreFixture {
   private static List<Erasure> selectErasures(
       List<Erasure> saved, List<List<Erasure>> exports, long purgedEpoch) {
     return ErasureManager.selectRestoredErasures(saved, exports, purgedEpoch, _ -> true);
-  }
-
-  @Test
-  void onlyAnErasureThatFollowedTheBackupRemovesItsLaterRows() {
-    List<Erasure> records =
-        Stream.of(1, 3, 4).map(time -> createErasure(time, 16).withCoversStoredRows(true)).toList();
-
-    assertThat(ErasureManager.extendToBackupRows(records, List.of(records.get(1)), 2))
-        .extracting(Erasure::coversStoredRows)
-        .containsExactly(true, true, false);
   }
 
   private static Erasure createErasure(long epoch, int digestByteCount) {

@@ -312,13 +312,13 @@ public final class ShardFixture implements AutoCloseable {
         editor ->
             editor.erasures.put(
                 new Erasure(
-                    editor.getNextEpoch(),
-                    editor.getNextEpoch(),
-                    timeMicros,
-                    name,
-                    HASH_KEY,
-                    digest,
-                    coversStoredRows)));
+                        editor.getNextEpoch(),
+                        editor.getNextEpoch(),
+                        timeMicros,
+                        name,
+                        HASH_KEY,
+                        digest)
+                    .withCoversStoredRows(coversStoredRows)));
   }
 
   /** Returns the indexes of the superseded rows. */

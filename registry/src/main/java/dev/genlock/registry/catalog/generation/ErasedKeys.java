@@ -33,9 +33,11 @@ import java.util.stream.Stream;
  * The keys of an erase request as keyed hashes, which is the only form in which they may be logged.
  *
  * @param digestsByEntity distinct digests in sequence
+ * @param int64EntityNames the entities that have the type int64 in every source generation
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEntity) {
+public record ErasedKeys(
+    byte[] hashKey, SortedMap<String, byte[]> digestsByEntity, Set<String> int64EntityNames) {
   /**
    * Validates and hashes the keys, on any thread.
    *
@@ -56,17 +58,21 @@ public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEnti
     byte[] hashKey = newest == null ? randomHashKey : newest.hashKey();
     ErasureHasher hasher = new ErasureHasher(hashKey);
     SortedMap<String, byte[]> digestsByEntity = new TreeMap<>();
+    Set<String> int64EntityNames = new TreeSet<>();
     request
         .keys()
         .forEach(
             (entityName, keys) -> {
               List<KeyCodec> codecs = listCodecs(editor, entityName);
+              if (codecs.stream().allMatch(KeyCodec::isSingleInt64)) {
+                int64EntityNames.add(entityName);
+              }
               Set<Object> parts = new LinkedHashSet<>();
               keys.forEach(key -> parts.addAll(canonicalizeKey(codecs, entityName, key)));
               digestsByEntity.put(entityName, computeDigests(hasher, entityName, parts));
               addOtherSpellings(hasher, entityName, keys, parts, digestsByEntity);
             });
-    return new ErasedKeys(hashKey, digestsByEntity);
+    return new ErasedKeys(hashKey, digestsByEntity, int64EntityNames);
   }
 
   /** Returns the records of an erasure, which have no ids yet. */
@@ -78,7 +84,9 @@ public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEnti
           for (int start = 0; start < digests.length; start += recordBytes) {
             int end = Math.min(start + recordBytes, digests.length);
             byte[] part = Arrays.copyOfRange(digests, start, end);
-            records.add(new Erasure(0, epoch, timeMicros, entityName, hashKey, part));
+            records.add(
+                new Erasure(0, epoch, timeMicros, entityName, hashKey, part)
+                    .withHasInt64Keys(int64EntityNames.contains(entityName)));
           }
         });
     return records;

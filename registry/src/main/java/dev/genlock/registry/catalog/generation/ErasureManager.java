@@ -47,11 +47,14 @@ public final class ErasureManager {
   /** What the encoding of a record takes beside its digests and its entity's name, at most. */
   private static final int RECORD_OVERHEAD_BYTES = 132;
 
+  /** What {@link Erasure#hasInt64Keys} adds to that. */
+  private static final int INT64_FLAG_BYTES = 14;
+
   private static final int RECORD_INDEX_BITS = 20;
 
   /** What makes two records of different clusters the same. */
-  private record Content(long timeMicros, String entityName, ByteBuffer digests) {
-    static Content of(Erasure record) {
+  public record Content(long timeMicros, String entityName, ByteBuffer digests) {
+    public static Content of(Erasure record) {
       return new Content(
           record.timeMicros(), record.entityName(), ByteBuffer.wrap(record.digests()));
     }
@@ -149,24 +152,6 @@ public final class ErasureManager {
             .formatted(countEncodedBytes(undropped), MAX_ENCODED_BYTES));
   }
 
-  /**
-   * Returns {@code records} with {@code coversStoredRows} cleared in each erasure that is dated
-   * after {@code backupEndMicros} and is not in {@code backupRecords}, so that it removes the
-   * backup's rows regardless of their times. An erasure's time covers only the rows that the
-   * cluster held, but the backup may have later rows of a source that was retired since.
-   */
-  public static List<Erasure> extendToBackupRows(
-      List<Erasure> records, List<Erasure> backupRecords, long backupEndMicros) {
-    Set<Content> earlier = backupRecords.stream().map(Content::of).collect(Collectors.toSet());
-    return records.stream()
-        .map(
-            record ->
-                record.timeMicros() > backupEndMicros && !earlier.contains(Content.of(record))
-                    ? record.withCoversStoredRows(false)
-                    : record)
-        .toList();
-  }
-
   /** Removes the purged erasures before a time. The others have work left that depends on them. */
   public static ErasureChangeReply dropErasures(
       CatalogEditor editor, AdminRequest.DropErasures request) {
@@ -211,7 +196,12 @@ public final class ErasureManager {
 
   public static long countEncodedBytes(Collection<Erasure> records) {
     return records.stream()
-        .mapToLong(r -> (long) RECORD_OVERHEAD_BYTES + r.entityName().length() + r.digests().length)
+        .mapToLong(
+            r ->
+                (long) RECORD_OVERHEAD_BYTES
+                    + (r.hasInt64Keys() ? INT64_FLAG_BYTES : 0)
+                    + r.entityName().length()
+                    + r.digests().length)
         .sum();
   }
 
