@@ -11,6 +11,7 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -31,13 +32,18 @@ final class GroupingSplitter {
 
   /** Returns the parts that have rows, or throws if a row is invalid in any grouping. */
   List<WritePart> splitBlock(byte[] block, WriteMode mode) {
+    return splitBlock(block, new BitSet(0), mode);
+  }
+
+  /** {@code omittedCopies} is as for {@link EventFanOut#splitRows(byte[], BitSet)}. */
+  List<WritePart> splitBlock(byte[] block, BitSet omittedCopies, WriteMode mode) {
     if (!hasCopies() || block.length == 0) {
       return List.of(new WritePart(groupings.get(0).keyspaceId(), block, mode));
     }
     EventFanOut idleFanOut = idleFanOuts.poll();
     EventFanOut fanOut =
         idleFanOut != null ? idleFanOut : new EventFanOut(groupings.get(0).definition());
-    List<RowBlockWriter> copies = fanOut.splitRows(block);
+    List<RowBlockWriter> copies = fanOut.splitRows(block, omittedCopies);
     idleFanOuts.add(fanOut);
     List<WritePart> parts = new ArrayList<>();
     for (int index = 0; index < copies.size(); index++) {

@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.serving.ClientRequest;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +86,12 @@ public final class ReplaceLoad implements AutoCloseable {
 
   /** Like {@link #writeAsync}, for a row block. */
   public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock) {
-    return trackWrite(() -> writer.writeBlockAsync(rowBlock, mode));
+    return writeBlockAsync(rowBlock, new BitSet(0));
+  }
+
+  /** See {@link SourceWriter#writeBlockAsync(byte[], BitSet, WriteMode)}. */
+  public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock, BitSet omittedCopies) {
+    return trackWrite(() -> writer.writeBlockAsync(rowBlock, omittedCopies, mode));
   }
 
   private CompletableFuture<WriteResult> trackWrite(

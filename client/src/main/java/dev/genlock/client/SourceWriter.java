@@ -6,6 +6,7 @@ import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.EventFanOut;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
@@ -13,6 +14,7 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.serving.ClientRequest;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -158,9 +160,24 @@ public final class SourceWriter {
     return ClientContext.catchFailure(() -> submitBlock(rowBlock, mode, false));
   }
 
+  /**
+   * Like {@link #writeBlockAsync(byte[], WriteMode)}, without some copies of events.
+   *
+   * @param omittedCopies as for {@link EventFanOut#splitRows(byte[], BitSet)}
+   */
+  public CompletableFuture<WriteResult> writeBlockAsync(
+      byte[] rowBlock, BitSet omittedCopies, WriteMode mode) {
+    return ClientContext.catchFailure(() -> submitBlock(rowBlock, omittedCopies, mode, false));
+  }
+
   CompletableFuture<WriteResult> submitBlock(byte[] block, WriteMode mode, boolean waitForSpace) {
+    return submitBlock(block, new BitSet(0), mode, waitForSpace);
+  }
+
+  private CompletableFuture<WriteResult> submitBlock(
+      byte[] block, BitSet omittedCopies, WriteMode mode, boolean waitForSpace) {
     CompletableFuture<WriteResult> result =
-        submitBlock(new EncodedRows(block, null), mode, waitForSpace);
+        dispatcher.submit(splitter.splitBlock(block, omittedCopies, mode), waitForSpace, null);
     if (!splitter.hasCopies()) {
       return result;
     }

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -184,12 +185,12 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     }
 
     @Override
-    public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
+    public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock, BitSet omittedCopies) {
       if (hasWritten.getAndSet(true)) {
         return CompletableFuture.failedFuture(
             new GenlockException(ErrorCode.UNAVAILABLE, "the test fails this block"));
       }
-      return CompletableFuture.completedFuture(target.writeBlock(rowBlock).join());
+      return CompletableFuture.completedFuture(target.writeBlock(rowBlock, omittedCopies).join());
     }
 
     @Override
@@ -198,8 +199,13 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     }
 
     @Override
-    public @Nullable SourceGeneration findFedSource() {
-      return target.findFedSource();
+    public List<Integer> listOlderGenerations() {
+      return target.listOlderGenerations();
+    }
+
+    @Override
+    public @Nullable SourceGeneration findFedSource(int number) {
+      return target.findFedSource(number);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,19 @@ public final class EventFanOut {
     }
   }
 
+  /** Like {@link #splitRows(byte[], BitSet)}, with all copies. */
+  public List<RowBlockWriter> splitRows(byte[] block) {
+    return splitRows(block, new BitSet());
+  }
+
   /**
    * Returns one block for each grouping, whose table ids follow those in {@code block}.
    *
+   * @param omittedCopies has the bit {@code rowIndex * groupingCount + groupingIndex} set for each
+   *     copy to omit
    * @throws GenlockException naming the first row that is invalid in any grouping
    */
-  public List<RowBlockWriter> splitRows(byte[] block) {
+  public List<RowBlockWriter> splitRows(byte[] block, BitSet omittedCopies) {
     List<RowBlockWriter> blocks =
         targets.stream().map(target -> new RowBlockWriter(block.length)).toList();
     RowBlockReader row = new RowBlockReader(block);
@@ -60,7 +68,9 @@ public final class EventFanOut {
         checkRow(row);
         List<Object> keyParts = keyCodec.decode(block, row.getKeyOffset(), row.getKeyLength());
         for (int index = 0; index < targets.size(); index++) {
-          appendCopy(row, keyParts, index, blocks.get(index));
+          if (!omittedCopies.get(rowIndex * targets.size() + index)) {
+            appendCopy(row, keyParts, index, blocks.get(index));
+          }
         }
       } catch (GenlockException e) {
         throw e.withContext("rows[" + rowIndex + "]");
@@ -88,9 +98,14 @@ public final class EventFanOut {
     }
   }
 
-  private void appendCopy(
-      RowBlockReader row, List<Object> keyParts, int groupingIndex, RowBlockWriter output) {
-    Target target = targets.get(groupingIndex);
+  /** Returns the key of the copy of {@code row} in a grouping, or null if that gets no copy. */
+  public byte @Nullable [] encodeKey(RowBlockReader row, int groupingIndex) {
+    List<Object> keyParts =
+        keyCodec.decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength());
+    return encodeKey(row, keyParts, targets.get(groupingIndex));
+  }
+
+  private byte @Nullable [] encodeKey(RowBlockReader row, List<Object> keyParts, Target target) {
     byte[] block = row.getBuffer();
     int offset = row.getRowOffset();
     @Nullable Object[] parts = new Object[target.keyFields.length];
@@ -98,16 +113,26 @@ public final class EventFanOut {
       int field = target.keyFields[index];
       parts[index] = field < 0 ? keyParts.get(~field) : layout.getValue(block, offset, field);
       if (parts[index] == null) {
-        return;
+        return null;
       }
     }
-    byte[] key =
-        EventKey.encode(
-            target.keyCodec.encodeParts(parts),
-            EventKey.getTimeMicros(block, row.getKeyOffset(), row.getKeyLength()),
-            block,
-            EventKey.getIdOffset(block, row.getKeyOffset(), row.getKeyLength()),
-            EventKey.getIdLength(block, row.getKeyOffset(), row.getKeyLength()));
+    return EventKey.encode(
+        target.keyCodec.encodeParts(parts),
+        EventKey.getTimeMicros(block, row.getKeyOffset(), row.getKeyLength()),
+        block,
+        EventKey.getIdOffset(block, row.getKeyOffset(), row.getKeyLength()),
+        EventKey.getIdLength(block, row.getKeyOffset(), row.getKeyLength()));
+  }
+
+  private void appendCopy(
+      RowBlockReader row, List<Object> keyParts, int groupingIndex, RowBlockWriter output) {
+    Target target = targets.get(groupingIndex);
+    byte[] key = encodeKey(row, keyParts, target);
+    if (key == null) {
+      return;
+    }
+    byte[] block = row.getBuffer();
+    int offset = row.getRowOffset();
     int length = copyValues(block, offset, keyParts, target);
     byte[] copy = target.writer.getBuffer();
     if (StreamOrigin.isPresent(block, offset)) {

@@ -14,6 +14,8 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.admin.SourceReply;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,29 +54,32 @@ public final class ClusterLoadTarget implements LoadTarget {
   }
 
   @Override
-  public @Nullable SourceGeneration findFedSource() {
+  public List<Integer> listOlderGenerations() {
     if (source.projectionIds().isEmpty()) {
+      return List.of();
+    }
+    return fetchGeneration(source.number()).allGenerations().reversed().stream()
+        .filter(number -> number < source.number())
+        .toList();
+  }
+
+  @Override
+  public @Nullable SourceGeneration findFedSource(int number) {
+    SourceReply older = fetchGeneration(number);
+    if (older.retired()) {
       return null;
     }
-    String name = Names.removeGroupingSuffix(source.definition().name());
-    for (int number :
-        client
-            .callAdmin(new AdminRequest.GetSource(name, source.number()))
-            .allGenerations()
-            .reversed()) {
-      SourceReply older =
-          number < source.number()
-              ? client.callAdmin(new AdminRequest.GetSource(name, number))
-              : null;
-      if (older != null && !older.retired()) {
-        SourceGeneration fed =
-            client.openWriter(name, number, older.definition().revision()).getSource();
-        if (source.projectionIds().contains(fed.id())) {
-          return fed;
-        }
-      }
-    }
-    return null;
+    SourceGeneration fed =
+        client.openWriter(getSourceName(), number, older.definition().revision()).getSource();
+    return source.projectionIds().contains(fed.id()) ? fed : null;
+  }
+
+  private SourceReply fetchGeneration(int number) {
+    return client.callAdmin(new AdminRequest.GetSource(getSourceName(), number));
+  }
+
+  private String getSourceName() {
+    return Names.removeGroupingSuffix(source.definition().name());
   }
 
   @Override
@@ -88,8 +93,8 @@ public final class ClusterLoadTarget implements LoadTarget {
   }
 
   @Override
-  public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
-    return writer.writeBlockAsync(rowBlock, new WriteMode(WriteKind.LOAD, null));
+  public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock, BitSet omittedCopies) {
+    return writer.writeBlockAsync(rowBlock, omittedCopies, new WriteMode(WriteKind.LOAD, null));
   }
 
   @Override
@@ -97,8 +102,8 @@ public final class ClusterLoadTarget implements LoadTarget {
     ReplaceLoad load = client.getDataVersionClient().beginReplace(writer, request, options);
     return new StagedVersion() {
       @Override
-      public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
-        return load.writeBlockAsync(rowBlock);
+      public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock, BitSet omittedCopies) {
+        return load.writeBlockAsync(rowBlock, omittedCopies);
       }
 
       @Override

@@ -17,11 +17,12 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,7 +228,7 @@ public final class FileLoader {
   /** {@code failureContext} tells the user what a failed write leaves behind. */
   private WriteResult writeRows(
       RowStatistics validated,
-      Function<byte[], CompletableFuture<WriteResult>> writeBlock,
+      BiFunction<byte[], BitSet, CompletableFuture<WriteResult>> writeBlock,
       String failureContext) {
     progress.onPhaseStarted(Phase.WRITE, validated.getRowCount() - input.getTiedRowCount());
     BlockUploader uploader = new BlockUploader(progress::onRowsProcessed);
@@ -235,9 +236,11 @@ public final class FileLoader {
     int copyCount = source.definition().countGroupings();
     try {
       input.readBlocks(
-          (block, rowCount) ->
+          (block, rowCount, omittedCopies) ->
               uploader.uploadBlock(
-                  block.length * copyCount, rowCount, () -> writeBlock.apply(block)));
+                  block.length * copyCount,
+                  rowCount,
+                  () -> writeBlock.apply(block, omittedCopies)));
       WriteResult saved = uploader.awaitSavedRows();
       return saved.includeDroppedRows(saved.rowCount() + input.getTiedRowCount());
     } catch (GenlockException e) {

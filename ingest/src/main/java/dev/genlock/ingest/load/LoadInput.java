@@ -9,10 +9,10 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.FileRows;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
@@ -37,6 +37,11 @@ final class LoadInput implements AutoCloseable {
 
   private ColumnProfiles profiles;
 
+  /** Receives the arguments of {@link LoadTarget#writeBlock}, and the block's row count. */
+  interface BlockConsumer {
+    void acceptBlock(byte[] block, int rowCount, BitSet omittedCopies);
+  }
+
   LoadInput(
       DuckDatabase database, SourceGeneration source, LoadRequest request, long loadTimeMicros) {
     validated = new RowStatistics(source.definition());
@@ -55,7 +60,7 @@ final class LoadInput implements AutoCloseable {
   RowStatistics validateRows(LoadProgress progress) {
     progress.onPhaseStarted(LoadProgress.Phase.VALIDATE, rows.getDeclaredRowCount());
     Predicate<RowBlockReader> mayTie;
-    try (TieFilter filter = new TieFilter(TieFilter.HEAP_BUDGET, profilesNewestRows)) {
+    try (TieFilter filter = new TieFilter(TieFilter.HEAP_BUDGET, selectTieIdentity())) {
       encodeRows(
           (block, firstPosition) -> {
             validated.addBlock(block);
@@ -79,6 +84,13 @@ final class LoadInput implements AutoCloseable {
     return validated;
   }
 
+  private TieFilter.Identity selectTieIdentity() {
+    if (source.definition().countGroupings() > 1) {
+      return TieFilter.Identity.EVENT_ID_AND_TIME;
+    }
+    return profilesNewestRows ? TieFilter.Identity.KEY : TieFilter.Identity.KEY_AND_TIME;
+  }
+
   private ColumnProfiles profileNewestRows() {
     ColumnProfiles newest = new ColumnProfiles(source.definition());
     spool.readBlocks(
@@ -89,17 +101,18 @@ final class LoadInput implements AutoCloseable {
     return newest;
   }
 
-  /** Passes on each block without the {@link TiedRows}, and its row count, on several threads. */
-  void readBlocks(ObjIntConsumer<byte[]> blockConsumer) {
+  /** Passes on each block without the {@link TiedRows}, on several threads. */
+  void readBlocks(BlockConsumer blockConsumer) {
     spool.readBlocks(
         (block, rowCount, firstPosition) -> {
+          BitSet tiedCopies = tiedRows.findTiedCopies(rowCount, firstPosition);
           if (tiedRows.getRowCount() == 0) {
-            blockConsumer.accept(block, rowCount);
+            blockConsumer.acceptBlock(block, rowCount, tiedCopies);
             return;
           }
           RowBlockWriter remaining = tiedRows.removeTiedRows(block, firstPosition);
           if (remaining.getRowCount() > 0) {
-            blockConsumer.accept(remaining.toByteArray(), remaining.getRowCount());
+            blockConsumer.acceptBlock(remaining.toByteArray(), remaining.getRowCount(), tiedCopies);
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -28,16 +29,23 @@ final class TieFilter implements AutoCloseable {
   private static final int PARTITION_BITS = 8;
 
   private final Semaphore budget;
-  private final boolean ignoresEventTimes;
+  private final Identity identity;
   private final AtomicInteger rowCount = new AtomicInteger();
   private volatile boolean exceedsBudget;
   private final List<LongStream.Builder> partitions =
       Stream.generate(LongStream::builder).limit(1 << PARTITION_BITS).toList();
 
-  /** With {@code ignoresEventTimes}, all rows of a repeated key are candidates. */
-  TieFilter(Semaphore budget, boolean ignoresEventTimes) {
+  /** What makes rows candidates if they have it in common. */
+  enum Identity {
+    KEY,
+    KEY_AND_TIME,
+    /** Versions of an event with different keys may still tie in another grouping. */
+    EVENT_ID_AND_TIME
+  }
+
+  TieFilter(Semaphore budget, Identity identity) {
     this.budget = budget;
-    this.ignoresEventTimes = ignoresEventTimes;
+    this.identity = identity;
   }
 
   /** Thread-safe. */
@@ -99,8 +107,20 @@ final class TieFilter implements AutoCloseable {
   }
 
   private long computeHash(RowBlockReader row) {
-    long eventTimeMicros =
-        ignoresEventTimes ? 0 : RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
-    return KeyHash.computeInt64(row.computeKeyHash() ^ eventTimeMicros);
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
+    return KeyHash.computeInt64(
+        switch (identity) {
+          case KEY -> row.computeKeyHash();
+          case KEY_AND_TIME -> row.computeKeyHash() ^ eventTimeMicros;
+          case EVENT_ID_AND_TIME -> computeEventIdHash(row) ^ eventTimeMicros;
+        });
+  }
+
+  private static long computeEventIdHash(RowBlockReader row) {
+    byte[] block = row.getBuffer();
+    return KeyHash.compute(
+        block,
+        EventKey.getIdOffset(block, row.getKeyOffset(), row.getKeyLength()),
+        EventKey.getIdLength(block, row.getKeyOffset(), row.getKeyLength()));
   }
 }

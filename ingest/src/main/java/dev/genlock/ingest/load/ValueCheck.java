@@ -37,14 +37,7 @@ final class ValueCheck {
             ? ValueRules.listEmptyColumns(loaded)
             : List.of();
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
-    Map<String, Profile> stored = profileGeneration(target, target.getSource(), emptyNames);
-    throwIfRefused(ValueRules.findEmptiedColumns(emptyNames, stored));
-    Map<String, Profile> fed =
-        stored.isEmpty() || !emptyNames.isEmpty()
-            ? profileFedRows(target, emptyNames, result.warnings)
-            : Map.of();
-    throwIfRefused(ValueRules.findEmptiedColumns(emptyNames, fed));
-    Map<String, Profile> served = stored.isEmpty() ? fed : stored;
+    Map<String, Profile> served = profileServedRows(target, emptyNames, result.warnings);
     loaded.forEach(
         (name, profile) -> result.columns.add(compareColumn(name, profile, served.get(name))));
     result.warnings.addAll(ValueRules.listWarnings(loaded, served));
@@ -57,18 +50,38 @@ final class ValueCheck {
     }
   }
 
-  /** Profiles the newest older generation that the load writes to as well, if there is one. */
-  private static Map<String, Profile> profileFedRows(
+  /**
+   * Returns the profiles of the newest generation that the load writes to and that has rows. Throws
+   * CONFLICT if any generation that it writes to has a value in a column of {@code emptyNames}.
+   */
+  private static Map<String, Profile> profileServedRows(
       LoadTarget target, List<String> emptyNames, List<String> warnings) {
+    Map<String, Profile> newest = profileGeneration(target, target.getSource(), emptyNames);
+    throwIfRefused(ValueRules.findEmptiedColumns(emptyNames, newest));
+    for (int number : target.listOlderGenerations()) {
+      if (!newest.isEmpty() && emptyNames.isEmpty()) {
+        break;
+      }
+      Map<String, Profile> fed = profileFedRows(target, number, emptyNames, warnings);
+      throwIfRefused(ValueRules.findEmptiedColumns(emptyNames, fed));
+      newest = newest.isEmpty() ? fed : newest;
+    }
+    return newest;
+  }
+
+  /** Profiles the older generation {@code number}, if the load writes to it as well. */
+  private static Map<String, Profile> profileFedRows(
+      LoadTarget target, int number, List<String> emptyNames, List<String> warnings) {
     try {
-      SourceGeneration fed = target.findFedSource();
+      SourceGeneration fed = target.findFedSource(number);
       return fed == null ? Map.of() : profileGeneration(target, fed, emptyNames);
     } catch (GenlockException e) {
       if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
         throw e;
       }
       warnings.add(
-          "the values are not compared with those of the older generation: " + e.getMessage());
+          "the values are not compared with those of the older generation %d: %s"
+              .formatted(number, e.getMessage()));
       return Map.of();
     }
   }

@@ -37,19 +37,58 @@ class EventLoadTest extends LoadFixture {
                 1,c,4,2020-01-01,2020-01-03,
                 """));
 
-    List<String> zoneRows = new ArrayList<>();
-    KeyCodec codec = KeyCodec.of(SOURCE.getGrouping(1).entities());
-    for (byte[] block : target.blocks) {
-      for (RowBlockReader row = new EventFanOut(SOURCE).splitRows(block).get(1).createReader();
-          row.next(); ) {
+    assertThat(target.getKeyCount()).isEqualTo(4);
+    assertThat(listWrittenCopies(1)).containsExactly("+a", "+a", "-b", "+c");
+  }
+
+  @Test
+  void eachGroupingGetsOnlyItsLastVersionOfAnEvent() {
+    LoadResult result =
+        loadFiles(
+            target,
+            writeText(
+                "export.csv",
+                HEADER
+                    + """
+                    1,,1,2020-01-01,,
+                    2,b,2,2020-01-01,,true
+                    3,d,3,2020-01-01,,true
+                    5,e,4,2020-01-01,,
+                    """),
+            writeText(
+                "repairs.csv",
+                HEADER
+                    + """
+                    1,none,1,2020-01-01,2020-01-02,true
+                    2,c,2,2020-01-01,2020-01-02,
+                    4,d,3,2020-01-01,2020-01-02,
+                    5,f,4,2020-01-01,,
+                    """));
+
+    assertThat(listWrittenCopies(0)).containsExactlyInAnyOrder("-1", "+2", "-3", "+4", "+5");
+    assertThat(listWrittenCopies(1))
+        .containsExactlyInAnyOrder("-none", "-b", "+c", "+d", "+e", "+f");
+    assertThat(result.rowCount()).isEqualTo(8);
+  }
+
+  /** Returns the key of each copy, after a minus sign if it is a retraction. */
+  private List<String> listWrittenCopies(int groupingIndex) {
+    List<String> copies = new ArrayList<>();
+    KeyCodec codec = KeyCodec.of(SOURCE.getGrouping(groupingIndex).entities());
+    for (int index = 0; index < target.blocks.size(); index++) {
+      RowBlockReader row =
+          new EventFanOut(SOURCE)
+              .splitRows(target.blocks.get(index), target.omittedCopiesByBlock.get(index))
+              .get(groupingIndex)
+              .createReader();
+      while (row.next()) {
         boolean isRetraction = RowHeader.isTombstone(row.getBuffer(), row.getRowOffset());
-        zoneRows.add(
+        copies.add(
             (isRetraction ? "-" : "+")
                 + codec.decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength()).getFirst());
       }
     }
-    assertThat(target.getKeyCount()).isEqualTo(4);
-    assertThat(zoneRows).containsExactly("+a", "+a", "-b", "+c");
+    return copies;
   }
 
   @Test

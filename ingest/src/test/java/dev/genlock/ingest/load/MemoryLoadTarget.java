@@ -21,6 +21,7 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps each key's newest row, as the store does. Its source has {@code id} and {@code time}. */
 final class MemoryLoadTarget implements LoadTarget {
@@ -45,9 +46,13 @@ final class MemoryLoadTarget implements LoadTarget {
   final List<String> stagedCalls = new ArrayList<>();
 
   final List<byte[]> blocks = new ArrayList<>();
+  final List<BitSet> omittedCopiesByBlock = new ArrayList<>();
 
   final List<AdminRequest<?>> previews = new ArrayList<>();
-  @Nullable MemoryLoadTarget fedTarget;
+
+  /** The older generations, from number 1. */
+  final List<MemoryLoadTarget> fedTargets = new ArrayList<>();
+
   int scannedRowCount;
   int remainingWriteCount = Integer.MAX_VALUE;
   Runnable onCapacityCheck = () -> {};
@@ -120,11 +125,13 @@ final class MemoryLoadTarget implements LoadTarget {
   }
 
   @Override
-  public synchronized CompletableFuture<WriteResult> writeBlock(byte[] block) {
+  public synchronized CompletableFuture<WriteResult> writeBlock(
+      byte[] block, BitSet omittedCopies) {
     if (remainingWriteCount-- <= 0) {
       return CompletableFuture.failedFuture(new GenlockException(ErrorCode.UNAVAILABLE, "timeout"));
     }
     blocks.add(block);
+    omittedCopiesByBlock.add(omittedCopies);
     int rowCount = 0;
     int supersededRowCount = 0;
     int tiedRowCount = 0;
@@ -153,9 +160,9 @@ final class MemoryLoadTarget implements LoadTarget {
     replaces.add(request);
     return new StagedVersion() {
       @Override
-      public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
+      public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock, BitSet omittedCopies) {
         stagedCalls.add("write");
-        return MemoryLoadTarget.this.writeBlock(rowBlock);
+        return MemoryLoadTarget.this.writeBlock(rowBlock, omittedCopies);
       }
 
       @Override
@@ -175,15 +182,21 @@ final class MemoryLoadTarget implements LoadTarget {
   }
 
   @Override
-  public @Nullable SourceGeneration findFedSource() {
-    return fedTarget == null ? null : fedTarget.getSource();
+  public List<Integer> listOlderGenerations() {
+    return IntStream.rangeClosed(1, fedTargets.size()).boxed().toList().reversed();
+  }
+
+  @Override
+  public SourceGeneration findFedSource(int number) {
+    return fedTargets.get(number - 1).getSource();
   }
 
   /** Passes one row at a time, in the order of the keys. */
   @Override
   public void scanRows(SourceGeneration source, Predicate<byte[]> consumer) {
-    for (Map.Entry<byte[], byte[]> row :
-        (source.equals(getSource()) ? this : fedTarget).rows.entrySet()) {
+    MemoryLoadTarget scanned =
+        fedTargets.stream().filter(fed -> fed.getSource().equals(source)).findFirst().orElse(this);
+    for (Map.Entry<byte[], byte[]> row : scanned.rows.entrySet()) {
       RowBlockWriter block = new RowBlockWriter(0);
       block.append(
           source.id(),

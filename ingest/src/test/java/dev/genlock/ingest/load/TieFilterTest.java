@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import static dev.genlock.ingest.load.TieFilter.Identity.KEY_AND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.row.KeyCodec;
@@ -15,19 +16,21 @@ import org.junit.jupiter.api.Test;
 class TieFilterTest {
   @Test
   void distinctRowsNeedNoSearch() {
-    assertThat(addKeys(new TieFilter(new Semaphore(3), false), 1, 2, 3).findCandidates()).isNull();
+    assertThat(addKeys(new TieFilter(new Semaphore(3), KEY_AND_TIME), 1, 2, 3).findCandidates())
+        .isNull();
   }
 
   @Test
   void onlyRepeatedRowsAreCandidates() {
-    TieFilter filter = addKeys(addKeys(new TieFilter(new Semaphore(6), false), 1, 2, 3), 3, 4, 3);
+    TieFilter filter =
+        addKeys(addKeys(new TieFilter(new Semaphore(6), KEY_AND_TIME), 1, 2, 3), 3, 4, 3);
 
     assertThat(testKeys(filter, 1, 3, 4)).containsExactly(false, true, false);
   }
 
   @Test
   void allRowsAreCandidatesBeyondTheLimit() {
-    TieFilter filter = addKeys(addKeys(new TieFilter(new Semaphore(3), false), 1, 2, 3), 4);
+    TieFilter filter = addKeys(addKeys(new TieFilter(new Semaphore(3), KEY_AND_TIME), 1, 2, 3), 4);
 
     assertThat(testKeys(filter, 1, 4)).containsOnly(true);
   }
@@ -35,8 +38,8 @@ class TieFilterTest {
   @Test
   void concurrentLoadsShareOneBudget() {
     Semaphore budget = new Semaphore(3);
-    try (TieFilter _ = addKeys(new TieFilter(budget, false), 1, 2);
-        TieFilter second = addKeys(new TieFilter(budget, false), 1, 2)) {
+    try (TieFilter _ = addKeys(new TieFilter(budget, KEY_AND_TIME), 1, 2);
+        TieFilter second = addKeys(new TieFilter(budget, KEY_AND_TIME), 1, 2)) {
       assertThat(testKeys(second, 1)).containsOnly(true);
     }
     assertThat(budget.availablePermits()).isEqualTo(3);

@@ -118,7 +118,7 @@ class ValueCheckTest extends LoadFixture {
     MemoryLoadTarget older = target;
     target =
         new MemoryLoadTarget(ValueType.INT64, "draw:float64", "seconds:float64", "note:string");
-    target.fedTarget = older;
+    target.fedTargets.add(older);
     String file = writeRows(2, "NULL::DOUBLE", RARE_NOTE);
 
     assertThatThrownBy(() -> replaceRows(file, null, false))
@@ -128,6 +128,20 @@ class ValueCheckTest extends LoadFixture {
     assertThatThrownBy(() -> replaceRows(file, null, false))
         .as("with rows that are only in the newer generation")
         .hasMessageContaining("only nulls in column seconds,");
+  }
+
+  @Test
+  void emptyGenerationDoesNotHideAnOlderOneThatTheLoadFeeds() throws SQLException {
+    MemoryLoadTarget served = target;
+    target =
+        new MemoryLoadTarget(ValueType.INT64, "draw:float64", "seconds:float64", "note:string");
+    target.fedTargets.add(served);
+    target.fedTargets.add(new MemoryLoadTarget(ValueType.INT64, "draw:float64", "seconds:float64"));
+
+    assertThatThrownBy(() -> replaceRows(writeRows(2, "NULL::DOUBLE", RARE_NOTE), null, false))
+        .hasMessageContaining("only nulls in column seconds,");
+    assertThat(replaceRows(writeRows(2, "seconds * 1000", RARE_NOTE), null, true).warnings())
+        .anyMatch(warning -> warning.startsWith("column seconds"));
   }
 
   @Test
