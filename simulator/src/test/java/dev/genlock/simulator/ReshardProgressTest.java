@@ -7,7 +7,10 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.store.replication.VisibilitySettings;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReshardProgressTest extends SourceClusterFixture {
@@ -26,6 +29,27 @@ class ReshardProgressTest extends SourceClusterFixture {
     assertThat(cluster.getImage().keyspaces().get(1).shardIds())
         .as("the serving shards")
         .doesNotContain(1);
+  }
+
+  @Test
+  void reshardEndsAlthoughErasuresArriveFasterThanSweepsEnd() {
+    batchBytes = 64;
+    startCluster(3);
+    for (int firstKey = 0; firstKey < 20_000; firstKey += 500) {
+      awaitResult(writer.writeAsync(createRows(firstKey, 500, "value")));
+    }
+    callAdmin(new AdminRequest.ReshardKeyspace(1, 2));
+
+    List<CompletableFuture<?>> erasures = new ArrayList<>();
+    while (cluster.getImage().keyspaces().get(1).reshard() != null) {
+      assertThat(erasures).hasSizeLessThan(900);
+      erasures.add(
+          client.callAdminAsync(
+              new AdminRequest.Erase(Map.of("customer", List.of("" + erasures.size())))));
+      runForMillis(100);
+    }
+
+    erasures.forEach(this::awaitResult);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -8,8 +9,18 @@ import java.util.List;
  *
  * @param idleShardIds the slots that clients do not use: the new ones, and after the switch the old
  * @param phaseEpoch the epoch at which {@code phase} began
+ * @param blocksErasures true while the copy is complete, and the shards finish their erasures for
+ *     the seal. New ones are refused, as in the later phases.
  */
-public record Reshard(List<Integer> idleShardIds, Phase phase, long phaseEpoch) {
+public record Reshard(
+    List<Integer> idleShardIds,
+    Phase phase,
+    long phaseEpoch,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blocksErasures) {
+  public Reshard(List<Integer> idleShardIds, Phase phase, long phaseEpoch) {
+    this(idleShardIds, phase, phaseEpoch, false);
+  }
+
   /** COPYING leads to SEALED, which leads to SWITCHED or, after a timeout, back to COPYING. */
   public enum Phase {
     /** The old primaries copy their source rows and forward their writes to the new shards. */

@@ -180,8 +180,10 @@ public sealed interface NodeMessage {
   /**
    * The shard's primary is ready to leave the reshard phase that began at {@code phaseEpoch}. It
    * has no reply.
+   *
+   * @param isErasing true if the shard is ready except for an unfinished erasure
    */
-  record ReshardReady(int shardId, long phaseEpoch) implements NodeMessage {}
+  record ReshardReady(int shardId, long phaseEpoch, boolean isErasing) implements NodeMessage {}
 
   /** A sealed shard has just committed or delivered some of its last rows. It has no reply. */
   record SealProgress(long phaseEpoch) implements NodeMessage {}

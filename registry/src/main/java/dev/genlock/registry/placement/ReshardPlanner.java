@@ -7,6 +7,7 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.generation.ErasureManager;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +36,18 @@ final class ReshardPlanner {
    */
   private static final int MAX_SEAL_TIMEOUT_DOUBLING_COUNT = 2;
 
-  private record Report(long phaseEpoch, long receivedNanos) {}
+  /** Erasures are admitted again once some shard has not been ready for this long. */
+  private static final long ERASURE_BLOCK_TIMEOUT_NANOS = 10_000_000_000L;
+
+  private record Report(long phaseEpoch, boolean isErasing, long receivedNanos) {}
+
+  /**
+   * A copy that has waited only for erasures.
+   *
+   * @param erasureEpoch the newest erasure when it began to wait
+   * @param lastNanos when it last did
+   */
+  private record ErasureWait(long erasureEpoch, long lastNanos) {}
 
   /**
    * Since when a keyspace's shard count has been far from the ideal, and how long that may last.
@@ -45,10 +57,19 @@ final class ReshardPlanner {
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Mismatch> mismatches = new HashMap<>();
   private final Map<Long, Long> progressNanosByPhaseEpoch = new HashMap<>();
+  private final Map<Long, ErasureWait> erasureWaitsByPhaseEpoch = new HashMap<>();
   private final Set<Long> timedOutSealEpochs = new HashSet<>();
 
   void recordReady(NodeMessage.ReshardReady message, long nowNanos) {
-    reports.put(message.shardId(), new Report(message.phaseEpoch(), nowNanos));
+    Report previous = reports.get(message.shardId());
+    // The erasures of other entities end at once, and must not withdraw a report.
+    if (!message.isErasing()
+        || previous == null
+        || previous.isErasing
+        || nowNanos - previous.receivedNanos > REPORT_LIFETIME_NANOS) {
+      reports.put(
+          message.shardId(), new Report(message.phaseEpoch(), message.isErasing(), nowNanos));
+    }
   }
 
   /** A seal times out only after a time without progress, because slow links drain it slowly. */
@@ -71,9 +92,7 @@ final class ReshardPlanner {
 
       long elapsedNanos =
           nowNanos - progressNanosByPhaseEpoch.computeIfAbsent(reshard.phaseEpoch(), _ -> nowNanos);
-      boolean ready =
-          areReady(keyspace.shardIds(), reshard, nowNanos)
-              && areReady(reshard.idleShardIds(), reshard, nowNanos);
+      boolean ready = areReady(keyspace, reshard, /* mayBeErasing= */ false, nowNanos);
       Reshard.Phase next =
           switch (reshard.phase()) {
             case COPYING ->
@@ -98,8 +117,35 @@ final class ReshardPlanner {
         }
         return new ReshardStep.Advance(keyspace.id(), reshard.phaseEpoch(), next);
       }
+      if (next == Reshard.Phase.COPYING
+          && mustBlockErasures(image, keyspace, reshard, nowNanos) != reshard.blocksErasures()) {
+        return new ReshardStep.BlockErasures(
+            keyspace.id(), reshard.phaseEpoch(), !reshard.blocksErasures());
+      }
     }
     return null;
+  }
+
+  /**
+   * The seal needs every shard to have finished the newest erasure, which a steady stream of them
+   * prevents. They are blocked once another arrives while the copy waits for nothing else.
+   */
+  private boolean mustBlockErasures(
+      ClusterImage image, Keyspace keyspace, Reshard reshard, long nowNanos) {
+    long erasureEpoch = ErasureManager.getNewestEpoch(image.erasures());
+    ErasureWait wait =
+        erasureWaitsByPhaseEpoch.getOrDefault(
+            reshard.phaseEpoch(), new ErasureWait(erasureEpoch, nowNanos));
+    boolean isWaiting =
+        areReady(keyspace, reshard, /* mayBeErasing= */ true, nowNanos)
+            && haveDelayedReaders(image, reshard.idleShardIds());
+    if (isWaiting || reshard.blocksErasures()) {
+      erasureWaitsByPhaseEpoch.put(
+          reshard.phaseEpoch(), isWaiting ? new ErasureWait(wait.erasureEpoch, nowNanos) : wait);
+    }
+    return reshard.blocksErasures()
+        ? isWaiting || nowNanos - wait.lastNanos < ERASURE_BLOCK_TIMEOUT_NANOS
+        : isWaiting && erasureEpoch > wait.erasureEpoch;
   }
 
   /**
@@ -112,6 +158,7 @@ final class ReshardPlanner {
     if (!isRunning) {
       reports.clear();
       progressNanosByPhaseEpoch.clear();
+      erasureWaitsByPhaseEpoch.clear();
       timedOutSealEpochs.clear();
     }
     mismatches.keySet().retainAll(layouts.keySet());
@@ -239,13 +286,15 @@ final class ReshardPlanner {
     return true;
   }
 
-  private boolean areReady(List<Integer> shardIds, Reshard reshard, long nowNanos) {
-    return shardIds.stream()
+  private boolean areReady(
+      Keyspace keyspace, Reshard reshard, boolean mayBeErasing, long nowNanos) {
+    return Stream.concat(keyspace.shardIds().stream(), reshard.idleShardIds().stream())
         .map(reports::get)
         .allMatch(
             report ->
                 report != null
                     && report.phaseEpoch == reshard.phaseEpoch()
+                    && (mayBeErasing || !report.isErasing)
                     && nowNanos - report.receivedNanos <= REPORT_LIFETIME_NANOS);
   }
 }

@@ -35,6 +35,21 @@ public sealed interface ReshardStep {
     }
   }
 
+  /** Sets {@link Reshard#blocksErasures} in the phase that began at {@code phaseEpoch}. */
+  record BlockErasures(int keyspaceId, long phaseEpoch, boolean isBlocking) implements ReshardStep {
+    @Override
+    public void apply(ImageEditor editor, int replicationFactor, int lastShardId) {
+      Keyspace keyspace = editor.keyspaces.find(keyspaceId);
+      Reshard reshard = keyspace == null ? null : keyspace.reshard();
+      if (keyspace != null && reshard != null && reshard.phaseEpoch() == phaseEpoch) {
+        editor.keyspaces.put(
+            keyspace.withShards(
+                keyspace.shardIds(),
+                new Reshard(reshard.idleShardIds(), reshard.phase(), phaseEpoch, isBlocking)));
+      }
+    }
+  }
+
   /**
    * Leaves the phase that began at {@code phaseEpoch}.
    *

@@ -87,7 +87,7 @@ class EpochAcknowledgementTest {
         registry
             .stores
             .get(roster.primary())
-            .sendMessage(new NodeMessage.ReshardReady(roster.shardId(), phaseEpoch));
+            .sendMessage(new NodeMessage.ReshardReady(roster.shardId(), phaseEpoch, false));
       }
       registry.loop.runUntil(20, () -> getKeyspace().reshard().phaseEpoch() > phaseEpoch);
     }

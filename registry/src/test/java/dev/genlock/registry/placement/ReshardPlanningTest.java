@@ -108,7 +108,8 @@ class ReshardPlanningTest {
     Reshard reshard = getKeyspace().reshard();
     FakeStoreNode store = registry.stores.get("n0");
     Stream.concat(getKeyspace().shardIds().stream(), reshard.idleShardIds().stream())
-        .forEach(id -> store.sendMessage(new NodeMessage.ReshardReady(id, reshard.phaseEpoch())));
+        .forEach(
+            id -> store.sendMessage(new NodeMessage.ReshardReady(id, reshard.phaseEpoch(), false)));
     registry.loop.runUntil(1_000, () -> getKeyspace().reshard().phase() == Reshard.Phase.SEALED);
     long startNanos = registry.loop.getNanoTime();
     registry.loop.runUntil(20_000, () -> getKeyspace().reshard().phase() == Reshard.Phase.COPYING);

@@ -186,7 +186,7 @@ public final class FakeStoreNode implements Connection {
   private void proposeTarget(Roster roster) {
     Reshard reshard = image.keyspaces().get(roster.keyspaceId()).reshard();
     if (reshard != null) {
-      sendMessage(new NodeMessage.ReshardReady(roster.shardId(), reshard.phaseEpoch()));
+      sendMessage(new NodeMessage.ReshardReady(roster.shardId(), reshard.phaseEpoch(), false));
     }
     Roster.Target target = roster.target();
     List<String> readers =

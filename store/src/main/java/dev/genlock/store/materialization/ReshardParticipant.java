@@ -22,7 +22,7 @@ import java.util.Objects;
  * for the next phase.
  *
  * <p>An old primary that reports while SEALED has delivered everything, and no later primary
- * accepts a write in that phase, because its image is at least as new. Old and new shards report
+ * accepts a write in that phase, because its image is at least as new. Old and new shards are ready
  * only after the same switches and erasures, because the registry decides none until the reshard
  * ends.
  */
@@ -73,10 +73,11 @@ public final class ReshardParticipant {
               ? writer.producer.hasAllViews()
               : export(writer, keyspace.shardIds().size(), reshard, sealed);
       if (ready
-          && writer.producer.hasExecutedImage()
+          && writer.producer.matchesImage()
           && (sealed || tickCount % REPORT_INTERVAL_TICKS == 0)) {
         NodeMessage report =
-            new NodeMessage.ReshardReady(writer.getShardId(), reshard.phaseEpoch());
+            new NodeMessage.ReshardReady(
+                writer.getShardId(), reshard.phaseEpoch(), !writer.producer.hasExecutedImage());
         if (sealed && (isDelayed(keyspace.shardIds()) || isDelayed(reshard.idleShardIds()))) {
           // Reads of the old and the new shards must return the same rows from the switch on.
           DelayTimes.runAfterMaxDelay(loop, () -> session.send(report));

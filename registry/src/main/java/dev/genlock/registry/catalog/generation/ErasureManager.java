@@ -5,6 +5,8 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.Timestamps;
@@ -241,13 +243,16 @@ public final class ErasureManager {
   /** The old and the new shards of a switching reshard must hold the same rows. */
   private static void checkNoReshardIsSwitching(CatalogEditor editor, Set<String> entityNames) {
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
-      if (source.definition().listStoredEntities().stream()
-              .anyMatch(e -> entityNames.contains(e.name()))
-          && DataSwitcher.isReshardSwitching(
-              Objects.requireNonNull(editor.image.keyspaces.find(source.keyspaceId())))) {
+      Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(source.keyspaceId()));
+      Reshard reshard = keyspace.reshard();
+      if (reshard != null
+          && (reshard.blocksErasures() || DataSwitcher.isReshardSwitching(keyspace))
+          && source.definition().listStoredEntities().stream()
+              .anyMatch(e -> entityNames.contains(e.name()))) {
         throw new GenlockException(
             ErrorCode.UNAVAILABLE,
-            "keyspace %d is switching to new shards; retry".formatted(source.keyspaceId()));
+            "keyspace %d is finishing its erasures and switching to new shards; retry"
+                .formatted(source.keyspaceId()));
       }
     }
   }
