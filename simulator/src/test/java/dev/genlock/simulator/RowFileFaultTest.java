@@ -120,6 +120,8 @@ class RowFileFaultTest extends SourceClusterFixture {
   /** The primary retains no entries for a history node that has been away. */
   @Test
   void historyNodeReadsTheEntriesOfALoadFromTheDisk() {
+    // A checkpoint would remove the entries.
+    maxLogLength = Integer.MAX_VALUE / 2;
     startCluster(3);
     Roster roster = cluster.getImage().rosters().values().iterator().next();
     long index = readChanges(roster, -1).lastIndex();

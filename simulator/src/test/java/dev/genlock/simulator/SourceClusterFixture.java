@@ -46,6 +46,7 @@ abstract class SourceClusterFixture {
   int replicationFactor = 3;
   int shardLoopCount;
   int batchBytes = 1024;
+  int maxLogLength = 32;
   VisibilitySettings visibility = VisibilitySettings.DEFAULT;
   Duration readTimeout = Duration.ofSeconds(1);
   Runnable runWhenStaged = () -> {};
@@ -86,7 +87,7 @@ abstract class SourceClusterFixture {
                 1,
                 300_000,
                 2_000_000,
-                32,
+                maxLogLength,
                 1000,
                 batchBytes,
                 Duration.ofSeconds(30),
