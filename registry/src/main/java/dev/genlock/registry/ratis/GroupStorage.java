@@ -72,6 +72,9 @@ final class GroupStorage implements AutoCloseable {
         }
       }
       long entryCount = StorageRecovery.recoverStorage(files, acknowledgedCount);
+      if (entryCount > 0 && Files.notExists(files.getTermFile())) {
+        throw new DamagedDataException(files.getTermFile() + " is missing");
+      }
       DirectorySync.writeFile(
           files.getBoundsFile(),
           LogBounds.encodeFile(

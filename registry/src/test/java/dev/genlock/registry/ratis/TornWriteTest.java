@@ -3,6 +3,7 @@ package dev.genlock.registry.ratis;
 import static dev.genlock.registry.ratis.TestGroup.waitUntil;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,6 +103,21 @@ class TornWriteTest {
       group.waitUntilAllApplied("second");
       assertThat(group.getNode(leader).values).doesNotContain("lost");
     }
+  }
+
+  @Test
+  void missingTermFileIsDamage() throws IOException {
+    GroupFiles files;
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      files = getFiles(group, group.waitForLeader());
+      group.commit("first");
+      group.waitUntilAllApplied("first");
+    }
+    Files.delete(files.getTermFile());
+
+    assertThatThrownBy(() -> GroupStorage.open(files, _ -> {}))
+        .hasMessageContaining("raft-meta is missing")
+        .matches(DiskFailures::isDamage);
   }
 
   @Test
