@@ -4,11 +4,11 @@ import dev.genlock.client.write.WriteMode;
 import dev.genlock.client.write.WritePart;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.EventCollisions;
 import dev.genlock.core.row.EventFanOut;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowTies;
-import dev.genlock.core.row.StreamOrigin;
+import dev.genlock.core.row.RowLayout;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,11 +18,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Divides a write of an event source among its groupings. Thread-safe. */
 final class GroupingSplitter {
   private final List<SourceGeneration> groupings = new ArrayList<>();
+  private final List<EventCollisions> collisions = new ArrayList<>();
   private final ConcurrentLinkedQueue<EventFanOut> idleFanOuts = new ConcurrentLinkedQueue<>();
 
   GroupingSplitter(SourceGeneration source, List<SourceGeneration> otherGroupings) {
     groupings.add(source);
     groupings.addAll(otherGroupings);
+    if (hasCopies()) {
+      for (SourceGeneration grouping : groupings) {
+        collisions.add(
+            new EventCollisions(grouping.definition(), RowLayout.of(grouping.definition())));
+      }
+    }
   }
 
   /** Returns whether the rows are copied, so that only {@link #splitBlock} can find their ties. */
@@ -53,7 +60,8 @@ final class GroupingSplitter {
         parts.add(
             new WritePart(
                 grouping.keyspaceId(),
-                removeTies(copies.get(index)).toByteArray(),
+                GroupingTies.removeTies(block, copies.get(index), collisions.get(index))
+                    .toByteArray(),
                 selectMode(mode, index)));
       }
     }
@@ -69,19 +77,6 @@ final class GroupingSplitter {
         throw e.withContext("rows[" + index + "]");
       }
     }
-  }
-
-  /**
-   * Returns {@code block} without the earlier rows of each tie. A block of stream rows is
-   * unchanged, because their offsets order them.
-   */
-  private static RowBlockWriter removeTies(RowBlockWriter block) {
-    RowBlockReader first = block.createReader();
-    first.next();
-    return block.getRowCount() == 1
-            || StreamOrigin.isPresent(first.getBuffer(), first.getRowOffset())
-        ? block
-        : RowTies.removeEarlierRows(block);
   }
 
   /**

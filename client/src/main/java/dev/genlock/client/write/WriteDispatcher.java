@@ -38,6 +38,9 @@ public final class WriteDispatcher {
   /** Marks the rows whose created time is not yet known. No timestamp has this value. */
   public static final long PENDING_CREATED_MICROS = Long.MIN_VALUE;
 
+  /** Stands for the microsecond before {@link #PENDING_CREATED_MICROS}. */
+  public static final long BEFORE_PENDING_CREATED_MICROS = Long.MIN_VALUE + 1;
+
   private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
   private static final long STALL_NANOS = 500_000_000L;
 
@@ -303,9 +306,12 @@ public final class WriteDispatcher {
 
   private static void setPendingCreatedTimes(byte[] block, long createdMicros) {
     for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
-      if (RowHeader.getCreatedTimeMicros(block, row.getRowOffset()) == PENDING_CREATED_MICROS) {
+      long pendingMicros = RowHeader.getCreatedTimeMicros(block, row.getRowOffset());
+      if (pendingMicros <= BEFORE_PENDING_CREATED_MICROS) {
         LittleEndian.putLong(
-            block, row.getRowOffset() + RowHeader.CREATED_TIME_OFFSET, createdMicros);
+            block,
+            row.getRowOffset() + RowHeader.CREATED_TIME_OFFSET,
+            pendingMicros == PENDING_CREATED_MICROS ? createdMicros : createdMicros - 1);
       }
     }
   }

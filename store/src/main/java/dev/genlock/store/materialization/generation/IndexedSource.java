@@ -6,6 +6,7 @@ import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.EventCollisions;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowLayout;
@@ -29,6 +30,7 @@ public record IndexedSource(
     SourceGeneration generation,
     KeyCodec keyCodec,
     RowLayout layout,
+    EventCollisions collisions,
     List<EntityDefinition> otherEntities,
     long maxLagMicros,
     DataVersion served,
@@ -46,10 +48,12 @@ public record IndexedSource(
       served = staged;
       staged = null;
     }
+    RowLayout layout = RowLayout.of(generation.definition());
     return new IndexedSource(
         generation,
         KeyCodec.of(generation.definition().entities()),
-        RowLayout.of(generation.definition()),
+        layout,
+        new EventCollisions(generation.definition(), layout),
         generation.definition().isEventSource()
             ? generation.definition().requireEvents().listOtherEntities()
             : List.of(),

@@ -3,6 +3,7 @@ package dev.genlock.store.materialization.row;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.materialization.generation.IndexedSource;
 import dev.genlock.store.materialization.row.MergeOperator.Outcome;
@@ -33,7 +34,9 @@ public final class DataVersionRouter {
     SAVED,
     SUPERSEDED,
     /** A row of a merge load or a session that lost only by its content. */
-    TIED
+    TIED,
+    /** It is not saved, because it would replace another event; see {@link #replacesOtherEvent}. */
+    COLLIDED
   }
 
   public DataVersionRouter(
@@ -77,6 +80,12 @@ public final class DataVersionRouter {
     }
     int tableId = getOwnTableId(kind, source, RowExpander.getTableId(key.getTableId()));
     long asOfMicros = source.getAsOfMicros(tableId);
+    if (kind == Write.Kind.SNAPSHOT
+        && source.collisions().isPossible()
+        && findStoredRow(state, tableId, key)
+        && replacesOtherEvent(source)) {
+      return Result.COLLIDED;
+    }
     return filter.isRetained(row, floorMicros)
             && !(kind == Write.Kind.COPY && isRevoked(state, source, key, asOfMicros))
             && addToTable(state, tableId, key, asOfMicros)
@@ -138,6 +147,9 @@ public final class DataVersionRouter {
     Outcome outcome = hasStoredRow ? mergeRows(source.served().asOfMicros()) : Outcome.REPLACES;
     long orderMicros = row.getOrderMicros();
     boolean isLate = orderMicros <= source.served().asOfMicros();
+    if (hasStoredRow && !isLate && replacesOtherEvent(source)) {
+      return Result.COLLIDED;
+    }
     Result result;
     if (isLate && kind != Write.Kind.CORRECTION) {
       result = outcome == Outcome.EQUALS ? Result.SAVED : Result.SUPERSEDED;
@@ -165,6 +177,26 @@ public final class DataVersionRouter {
       addToTable(state, TableIds.toStaged(source.getId()), key, staged.asOfMicros());
     }
     return result;
+  }
+
+  /**
+   * Returns whether {@code row} would replace {@code storedRow}, although they are different
+   * events. An earlier row, or a record that meets a loaded row, may be the replay of an event that
+   * has moved since. Under a time as the tie order, a moved event may also precede its retraction,
+   * which is in another partition.
+   */
+  private boolean replacesOtherEvent(IndexedSource source) {
+    if (!source.collisions().isPossible()
+        || !source
+            .collisions()
+            .areDifferentEvents(row.bytes, row.offset, storedRow.bytes, storedRow.offset)) {
+      return false;
+    }
+    RowPosition position = row.readPosition();
+    RowPosition stored = storedRow.readPosition();
+    return position.tieValue() == 0
+        && position.hasStreamOrigin() == stored.hasStreamOrigin()
+        && position.compareIgnoringContent(stored) >= 0;
   }
 
   /**

@@ -59,6 +59,9 @@ public final class RowMerger {
           source == null || next.getRowLength() == 0 || refuseConflict(state, write, source, next)
               ? DataVersionRouter.Result.SAVED
               : router.addRow(state, write.kind, source, next, nowMicros);
+      if (result == DataVersionRouter.Result.COLLIDED && source != null && write.refusal == null) {
+        write.refusal = source.collisions().createRefusal(next.getBuffer(), next.getRowOffset());
+      }
       if (!RowExpander.isProjection(next.getTableId())) {
         if (result == DataVersionRouter.Result.TIED) {
           write.tiedRows.set(write.rowIndex);

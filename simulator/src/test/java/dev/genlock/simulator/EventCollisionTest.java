@@ -1,0 +1,88 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.client.FeatureReader;
+import dev.genlock.core.row.Timestamps;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two customers have an event with one time and id in the same shop. */
+class EventCollisionTest extends EventClusterFixture {
+  private FeatureReader byShop;
+  private Sale first;
+  private Sale second;
+
+  @BeforeEach
+  void startCluster() {
+    startEventCluster(
+        3,
+        """
+          - {name: by_shop, source: sales, group_by: [shop], max_staleness: never,
+             features: [{name: sum, type: float64, function: sum, expression: amount, window: 30m}]}
+        """);
+    byShop = openReadyView("by_shop", 1);
+    long timeMicros = client.getClusterTimeMicros();
+    first = new Sale(1, "north", timeMicros, 7, 10.0);
+    second = new Sale(2, "north", timeMicros, 7, 25.0);
+  }
+
+  @Test
+  void eventThatWouldReplaceAnotherIsRefused() {
+    writeRows(List.of(first.toRow()));
+
+    assertThatThrownBy(() -> awaitResult(sales.writeAsync(List.of(second.toRow()))))
+        .hasMessageContainingAll("sale_id", "another customer", "unique in the source");
+
+    assertThat(readSum()).isEqualTo(10.0);
+  }
+
+  @Test
+  void writeWithBothEventsIsRefusedWhole() {
+    assertThatThrownBy(() -> awaitResult(sales.writeAsync(List.of(first.toRow(), second.toRow()))))
+        .hasMessageContaining("unique in the source");
+
+    assertThat(readSum()).isEqualTo(0.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eventMovesAfterItsRetractionAndAReplayOfTheOldOneIsAccepted(boolean isOneWrite) {
+    Map<String, Object> oldRow = first.toRow();
+    oldRow.put("_created_time", Timestamps.toInstant(first.timeMicros() - 1_000_000));
+    writeRows(List.of(oldRow));
+
+    if (isOneWrite) {
+      writeRows(List.of(first.toRetraction(), second.toRow()));
+    } else {
+      writeRows(List.of(first.toRetraction()));
+      writeRows(List.of(second.toRow()));
+    }
+    writeRows(List.of(oldRow));
+
+    assertThat(readSum()).isEqualTo(25.0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "events-merge-in-second-grouping", withExceptions = AssertionError.class)
+  void eventWithAnEarlierCreatedTimeIsCountedOrRefused() {
+    writeRows(List.of(first.toRow()));
+    Map<String, Object> row = second.toRow();
+    row.put("_created_time", Timestamps.toInstant(first.timeMicros() - 1_000_000));
+
+    boolean isRefused =
+        awaitResult(sales.writeAsync(List.of(row)).handle((_, error) -> error != null));
+
+    assertThat(readSum()).isEqualTo(isRefused ? 10.0 : 35.0);
+  }
+
+  private Object readSum() {
+    return readValues(byShop, Map.of("shop_id", "north")).getFirst();
+  }
+}
