@@ -32,7 +32,7 @@ What remains: two nodes can write the two records within one lookup of each othe
 
 The same rule serves the rows of 0.3.0, by their created time.
 
-What remains: a row that was saved under `offset` has no timestamp, so an older record of a second topic supersedes it within its millisecond, until the first topic is read again.
+A row that was saved under `offset` has no timestamp, so it has no order against the backlog of a second topic. That topic's node stops at such a tie, until the first topic is read again.
 
 ## Truncation
 

@@ -89,21 +89,34 @@ final class BlockPipeline {
     Iterator<RowPosition> positions =
         sink.readPositions(deferredRecords.keySet().stream().map(ByteBuffer::array).toList())
             .iterator();
+    RecordStopException firstStop = null;
     for (List<PositionedRecord> records : deferredRecords.values()) {
-      RowPosition stored = positions.next();
-      for (PositionedRecord record : records) {
-        if (orderCheck.checkRecord(record, stored)) {
-          appendRow(record);
-          RowPosition position = record.readPosition();
-          stored = position.compareTo(stored) > 0 ? position : stored;
-        } else {
-          countRows(new WriteResult(1, 1));
-        }
+      try {
+        appendCheckedRows(records, positions.next());
+      } catch (RecordStopException stop) {
+        firstStop = firstStop == null ? stop : firstStop;
       }
     }
     deferredRecords.clear();
     deferredBytes = 0;
+    // The correction that ends a stop must find the earlier records of its key, to supersede them.
     finishWrites();
+    if (firstStop != null) {
+      throw firstStop;
+    }
+  }
+
+  /** {@code records} have one key, whose position is {@code stored} before them. */
+  private void appendCheckedRows(List<PositionedRecord> records, RowPosition stored) {
+    for (PositionedRecord record : records) {
+      if (orderCheck.checkRecord(record, stored)) {
+        appendRow(record);
+        RowPosition position = record.readPosition();
+        stored = position.compareTo(stored) > 0 ? position : stored;
+      } else {
+        countRows(new WriteResult(1, 1));
+      }
+    }
   }
 
   private void appendRow(PositionedRecord record) {

@@ -43,6 +43,9 @@ final class ChangeValues {
   /** A date under {@code time.precision.mode=isostring}. */
   private static final Pattern UTC_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}Z");
 
+  /** What Debezium sends for each row of a two-dimensional array of strings. */
+  private static final Pattern INNER_ARRAY = Pattern.compile("\\[+L[\\w.]+;@[0-9a-f]{1,8}");
+
   private static final Set<String> NON_FINITE_TEXTS = Set.of("NaN", "Infinity", "-Infinity");
 
   /** The remedy for a value that the database may not have logged. */
@@ -111,6 +114,11 @@ final class ChangeValues {
 
   private static Object convertValue(ValueType type, Object value, boolean hasSchema) {
     if (value instanceof List<?> elements) {
+      if (!elements.isEmpty()
+          && elements.getFirst() instanceof String text
+          && INNER_ARRAY.matcher(text).matches()) {
+        throw invalidArgument("Debezium sends no values of an array with more than one dimension");
+      }
       return elements.stream()
           .map(element -> element == null ? null : convertValue(type, element, hasSchema))
           .toList();

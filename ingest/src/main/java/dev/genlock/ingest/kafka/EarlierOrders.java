@@ -20,6 +20,9 @@ final class EarlierOrders {
   private final boolean[] wasOffsetOrdered;
   private final long[] legacyOffsets;
 
+  /** Whether only a topic of another name was read under offsets. A recreated one is later. */
+  private final boolean isSecondTopic;
+
   /** No row of an earlier release was created later, or the minimum if none needs a comparison. */
   private final long maxLegacyMicros;
 
@@ -37,6 +40,11 @@ final class EarlierOrders {
     Set<String> offsetOrdered = sink.getOffsetOrderedPartitions();
     // A row does not name its topic.
     boolean isOwnTopic = offsetOrdered.stream().noneMatch(topic::isOtherTopicsPartition);
+    isSecondTopic =
+        tieOrder == TieOrder.TIMESTAMP
+            && !isOwnTopic
+            && offsetOrdered.stream()
+                .noneMatch(name -> name.startsWith(context.settings().topic() + "/"));
     wasOffsetOrdered = new boolean[cursors.size()];
     legacyOffsets = new long[cursors.size()];
     for (int partition = 0; partition < cursors.size(); partition++) {
@@ -59,13 +67,14 @@ final class EarlierOrders {
     return (wasOffsetOrdered[partition]
             && record.offset() < topic.ranges().get(partition).endOffset())
         || isLegacyRecord(record)
+        || mayPrecedeOtherTopic(record)
         || (maxLegacyMicros != Long.MIN_VALUE
             && record.row().getEventMicros() <= RecordClock.computeMaxTimeMicros(maxLegacyMicros));
   }
 
   /** Returns whether {@code stored} superseded {@code record} under the order of its own time. */
   boolean isSuperseded(PositionedRecord record, RowPosition stored) {
-    boolean isTied = Math.floorDiv(stored.orderMicros(), 1000) == record.getOrderMillis();
+    boolean isTied = isTied(record, stored);
     if (stored.hasStreamOrigin()) {
       return isTied
           && tieOrder != TieOrder.OFFSET
@@ -112,6 +121,22 @@ final class EarlierOrders {
   /** Returns whether the tie value of {@code stored} is 0 or a leader epoch, and no time. */
   static boolean isOffsetOrdered(RowPosition stored) {
     return stored.tieValue() >= 0 && stored.tieValue() <= Integer.MAX_VALUE;
+  }
+
+  /** Returns whether {@code record} ties with a row whose record's timestamp is unknown. */
+  boolean hasUnknownOrder(PositionedRecord record, RowPosition stored) {
+    return mayPrecedeOtherTopic(record)
+        && stored.hasStreamOrigin()
+        && isOffsetOrdered(stored)
+        && isTied(record, stored);
+  }
+
+  private boolean mayPrecedeOtherTopic(PositionedRecord record) {
+    return isSecondTopic && cursors.get(record.partition()).isInBacklog(record.offset());
+  }
+
+  private static boolean isTied(PositionedRecord record, RowPosition stored) {
+    return Math.floorDiv(stored.orderMicros(), 1000) == record.getOrderMillis();
   }
 
   private boolean isLegacyRecord(PositionedRecord record) {

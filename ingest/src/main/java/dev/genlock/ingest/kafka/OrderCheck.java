@@ -3,6 +3,7 @@ package dev.genlock.ingest.kafka;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
+import dev.genlock.core.row.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +22,20 @@ final class OrderCheck {
           + " deletes its key at a timestamp after the row's event time. If the topic is a change"
           + " stream, pass --envelope debezium. If such rows are late and their keys must stay"
           + " deleted, pass --accept-rows-older-than-delete. Otherwise make the producer delete with"
-          + " _delete and an event time, and push the key's current row with --overwrite.";
+          + " _delete and an event time, and push the key's current row with --overwrite%s.";
   private static final String LOST_DELETE =
       "the record without a value at offset %d does not delete its key, because the key's earlier"
           + " row at offset %d is dated after that record's timestamp. If the topic is a change"
           + " stream, pass --envelope debezium. If such deletes are late and their rows must stay"
           + " served, pass --accept-deletes-older-than-row. Otherwise make the producer delete with"
-          + " _delete and an event time, and push the key's delete with --overwrite.";
+          + " _delete and an event time, and push the key's delete with --overwrite%s.";
   private static final String HIDDEN_CHANGE =
       "the change is not served, because the earlier change of its key at offset %d has a later"
           + " timestamp. Push the key's current row or delete with --overwrite.";
+  private static final String UNKNOWN_ORDER =
+      "the key has a row of this event time that was saved from another topic under offset order, so"
+          + " it is unknown which is later. Read that topic again with a new --writer, which gives its"
+          + " rows their timestamps. If it no longer has the record, push the key's row with --overwrite.";
 
   private final IngestSettings settings;
   private final EarlierOrders earlierOrders;
@@ -99,6 +104,8 @@ final class OrderCheck {
     if (PartitionTags.isConflict(position.partitionTag(), stored.partitionTag())) {
       // The store refuses the record.
       return null;
+    } else if (earlierOrders.hasUnknownOrder(record, stored)) {
+      return UNKNOWN_ORDER;
     } else if (record.row().orderMicros() != null) {
       long storedMillis = Math.floorDiv(stored.orderMicros(), 1000);
       return storedMillis > record.getOrderMillis()
@@ -117,10 +124,15 @@ final class OrderCheck {
     }
     long earlierOffset = isStoredEarlier ? stored.recordOffset() : record.offset();
     long laterOffset = isStoredEarlier ? record.offset() : stored.recordOffset();
+    // A correction supersedes the stored row, but not the record that is still to be written.
+    String time =
+        isStoredEarlier
+            ? ""
+            : " and an event time after " + Timestamps.format(position.orderMicros());
     if (isDelete == isStoredEarlier) {
-      return checksDeletes ? LOST_DELETE.formatted(laterOffset, earlierOffset) : null;
+      return checksDeletes ? LOST_DELETE.formatted(laterOffset, earlierOffset, time) : null;
     }
-    return checksRows ? HIDDEN_ROW.formatted(laterOffset, earlierOffset) : null;
+    return checksRows ? HIDDEN_ROW.formatted(laterOffset, earlierOffset, time) : null;
   }
 
   private boolean isStoredEarlier(

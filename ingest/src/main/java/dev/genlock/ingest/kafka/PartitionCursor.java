@@ -187,10 +187,7 @@ final class PartitionCursor {
     needsSeek |= !isPositioned;
     // A truncated log may have grown past the refused offset again.
     if (isTruncated || nextOffset > range.endOffset() || refusedOffset >= range.startOffset()) {
-      addTruncation(
-          new LogTruncation(
-              clusterMicros,
-              range.leaderEpoch() > leaderEpoch ? leaderEpoch : RecordSource.UNKNOWN_EPOCH));
+      addTruncation(new LogTruncation(clusterMicros, findTruncatedEpoch(range)));
       maxRecordMillis = 0;
       startOffset = Math.clamp(startOffset, range.startOffset(), range.endOffset());
       nextOffset = Math.clamp(nextOffset, range.startOffset(), startOffset);
@@ -208,6 +205,17 @@ final class PartitionCursor {
       return cause;
     }
     return null;
+  }
+
+  /** Returns {@link LogTruncation#leaderEpoch} for a log that now has {@code range}. */
+  private int findTruncatedEpoch(LogRange range) {
+    if (range.leaderEpoch() <= leaderEpoch) {
+      return RecordSource.UNKNOWN_EPOCH;
+    }
+    // A writer that has read no record yet has saved no offset that a new record could reuse.
+    return leaderEpoch == RecordSource.UNKNOWN_EPOCH
+        ? Math.max(0, range.leaderEpoch() - 1)
+        : leaderEpoch;
   }
 
   /** Returns the offset to which the consumer must seek. It must follow {@link #moveIntoRange}. */

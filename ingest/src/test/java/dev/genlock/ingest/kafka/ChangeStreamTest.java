@@ -210,6 +210,7 @@ class ChangeStreamTest {
           float64      | '+y4='                                     | decimal.handling.mode
           int64        | '1234'                                     | decimal.handling.mode
           string       | '__debezium_unavailable_value'             | REPLICA IDENTITY FULL
+          list<string> | ['[Ljava.lang.String;@258e8a83']           | one dimension
           list<string> | ['__debezium_unavailable_value']           | REPLICA IDENTITY FULL
           bytes        | 'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==' | REPLICA IDENTITY FULL
           list<int32>  | [95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101] | REPLICA IDENTITY FULL

@@ -10,6 +10,7 @@ import dev.genlock.core.image.ErasureIndex;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.core.row.StreamOrigin;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.kafka.StopOverrides.RecordId;
 import dev.genlock.protocol.codec.MessageCodec;
@@ -371,6 +372,25 @@ class RecordOrderTest extends IngestFixture {
   }
 
   @Test
+  void backlogOfASecondTopicWaitsUntilTheRowsOfTheFirstHaveTimestamps() {
+    MemoryTopic first = topic;
+    topic.append(0, MILLIS + 9, "a", formatRow("a", MICROS, 2));
+    runNode("first");
+    generation.setTieOrder(TieOrder.TIMESTAMP);
+    MemoryTopic second = new MemoryTopic("other", 1);
+    second.append(0, MILLIS, "a", formatRow("a", MICROS, 1));
+
+    topic = second;
+    assertStops("another topic", "new --writer");
+    topic = first;
+    runNode("replay");
+    topic = second;
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(2);
+  }
+
+  @Test
   void oneOfTwoTopicsThatStartAtOnceStopsBeforeItWrites() {
     TopicIngester first = openNode("first");
     topic = new MemoryTopic("other", 1);
@@ -488,6 +508,22 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 1", "row at offset 0", "--accept-deletes-older-than-row");
     overrides = new StopOverrides(Set.of(), false, false, false, false, false, true, false);
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(1);
+  }
+
+  @Test
+  void deleteThatWouldHideASavedLaterRowNamesTheTimeOfItsCorrection() {
+    generation.setTieOrder(TieOrder.TIMESTAMP);
+    topic.growTo(2);
+    topic.append(1, MILLIS + 5, "a", formatRow("a", MICROS - 5000, 1));
+    runNode();
+    sendDelete("a", MILLIS);
+
+    assertStops("an event time after " + Timestamps.format(MICROS + 999));
+    assertThat(generation.readValue("a")).isEqualTo(1);
+    generation.pushRow("a", MICROS + 1000, nowMicros, 1);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
