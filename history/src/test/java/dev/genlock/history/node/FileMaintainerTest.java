@@ -170,7 +170,7 @@ class FileMaintainerTest {
     byte[] hashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
     byte[] digest = new ErasureHasher(hashKey).computeDigest("item", ERASED_KEY);
     maintainer.maintainFiles(
-        List.of(new Erasure(1, 7, ERASURE_MICROS, "item", hashKey, digest, true)));
+        List.of(new Erasure(1, 7, ERASURE_MICROS, "item", hashKey, digest, true, false)));
   }
 
   private Path commitRow(long id, long micros) throws IOException {
