@@ -75,7 +75,7 @@ MUTATIONS = [
     ),
     Mutation(
         "pledged-delegate-confirms-alone",
-        [("EpochFence", "report.pledgedEpoch() < term.firstEpoch()", "true")],
+        [("EpochFence", "!report.pledgedTerms().contains(term.firstEpoch())", "true")],
         "registry",
         "EpochFenceTest",
     ),
@@ -84,6 +84,18 @@ MUTATIONS = [
         [("EpochFence", "!report.grantees().contains(process)", "true")],
         "registry",
         "EpochFenceTest",
+    ),
+    Mutation(
+        "early-fence-accepts-reports-of-the-removal",
+        [("ReaderFencer", "entry.getValue().failedEpoch", "entry.getValue().epoch")],
+        "registry",
+        "EpochFenceTest",
+    ),
+    Mutation(
+        "active-model-never-expires",
+        [("RouteEntry", "loop.getLeaseNanoTime() - last.endNanos < 0", "true")],
+        "client",
+        "ActiveModelTest",
     ),
     Mutation(
         "successor-on-another-disk",

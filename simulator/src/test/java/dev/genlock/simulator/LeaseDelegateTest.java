@@ -1,25 +1,33 @@
 package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.state.Command;
 import dev.genlock.simulator.machine.SimulatedHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -168,10 +176,7 @@ class LeaseDelegateTest extends SourceClusterFixture {
       withExceptions = AssertionError.class)
   void partitionOfTheRegistryAndOneStoreFailsNoRead() {
     startServing(6);
-    for (SimulatedStoreServer store : cluster.storeServers.subList(1, 6)) {
-      cutFromRegistry(store, 1000);
-      cutLink(store.getHost(), getStore(1).getHost());
-    }
+    cutAllButTheFirstStoreFromTheRegistry();
     for (int step = 0; step < 100; step++) {
       CompletableFuture<?> _ = writeAllKeys();
       CompletableFuture<?> _ = reader.getVectorAsync(Map.of("id", step));
@@ -330,6 +335,168 @@ class LeaseDelegateTest extends SourceClusterFixture {
 
     assertWritesSucceedWithin(15_000);
     promote("other");
+  }
+
+  @Test
+  void newLeaderConfirmsAnOldTermWithADelegateThatPledgedOnlyInALaterOne() {
+    registryNodeCount = 1;
+    startServing(3);
+    long oldTermEpoch = cluster.getImage().getDelegateTerm().firstEpoch();
+    for (SimulatedStoreServer store : List.of(getStore(1), getStore(2))) {
+      store.crash(false, 0);
+      store.replaceDisk(true);
+    }
+    runUntil(
+        () ->
+            cluster.getImage().getDelegateTerm().firstEpoch() > oldTermEpoch
+                && cluster.getImage().getDelegateTerm().members().size() == 3);
+    promote("other");
+    stopRegistry(Outage.KILLED, 2);
+    runForMillis(5000);
+
+    promote("third");
+    assertWritesSucceedWithin(10_000);
+  }
+
+  @Test
+  void acknowledgedPromotionOfManyManifestsIsReadableWithoutTheRegistry() {
+    startServing(5);
+    Map<String, String> manifestIds = new TreeMap<>();
+    for (int index = 0; index < 300; index++) {
+      manifestIds.put("model_" + index, createAliasedManifest("alias_" + index).id());
+    }
+    callAdmin(new AdminRequest.PromoteDeployments(manifestIds, null));
+    stopRegistry(Outage.KILLED, 1000);
+    getStore(1).getHost().stopProcess(true);
+    runForMillis(2000);
+
+    manifestIds.values().forEach(id -> callAdmin(new AdminRequest.GetManifest(id)));
+  }
+
+  @Test
+  void manifestThatIsPromotedWhileEveryGrantIsLateCanBeFetched() {
+    startServing(3);
+    cluster.storeServers.forEach(
+        store ->
+            cluster.network.slowDown(
+                cluster.consensus.findLeaderHost(), store.getHost(), CUT_NANOS, 450_000_000));
+    runForMillis(2000);
+    Manifest unadmitted = createAliasedManifest("unadmitted");
+    manifest = createAliasedManifest("promoted");
+    promote("eta");
+
+    assertThat(callAdmin(new AdminRequest.GetManifest(unadmitted.id()))).isEqualTo(unadmitted);
+    stopRegistry(Outage.KILLED, 1000);
+    assertThat(callAdmin(new AdminRequest.GetManifest(manifest.id()))).isEqualTo(manifest);
+  }
+
+  @Test
+  void changeThatWaitsForDelegatesNamesThemButADryRunDoesNotWait() {
+    startServing(5);
+    cluster.storeServers.subList(1, 5).forEach(store -> store.getHost().stopProcess(true));
+    runForMillis(10_000);
+    AdminRequest.DeleteDeployment deletion = new AdminRequest.DeleteDeployment("eta", true);
+
+    awaitResult(client.callAdminAsync(deletion, AdminOptions.DEFAULT.withDryRun(true)));
+    assertThatThrownBy(() -> callAdmin(deletion))
+        .hasMessageContaining("the change is saved")
+        .hasMessageContaining("[store-2, store-3, store-4, store-5]");
+  }
+
+  @Test
+  void deletionIsRefusedUntilAMinuteAfterCutOffDelegatesAreFenced() {
+    startServing(5);
+    cutAllButTheFirstStoreFromTheRegistry();
+    runForMillis(70_000);
+    AdminRequest.DeleteDeployment deletion = new AdminRequest.DeleteDeployment("eta", false);
+    assertThatThrownBy(() -> callAdmin(deletion)).hasMessageContaining("are unknown");
+
+    for (SimulatedStoreServer store : cluster.storeServers.subList(1, 5)) {
+      store.getHost().stopProcess(true);
+      callAdmin(new AdminRequest.ConfirmNodeStopped(store.getHost().getName()));
+    }
+    runForMillis(50_000);
+    assertThatThrownBy(() -> callAdmin(deletion)).hasMessageContaining("are unknown");
+    runForMillis(15_000);
+    callAdmin(deletion);
+  }
+
+  @Test
+  void deletionIsRefusedByANewLeaderThatDoesNotKnowWhenAFailedNodeWasFenced() {
+    startServing(5);
+    getStore(5).getHost().stopProcess(true);
+    runForMillis(70_000);
+    stopRegistry(Outage.KILLED, 1);
+    runForMillis(10_000);
+    AdminRequest.DeleteDeployment deletion = new AdminRequest.DeleteDeployment("eta", false);
+
+    assertThatThrownBy(() -> callAdmin(deletion)).hasMessageContaining("are unknown");
+    runForMillis(60_000);
+    callAdmin(deletion);
+  }
+
+  @Test
+  void watchShowsItsRollbackOnlyOnceTheDelegatesHaveConfirmedIt() {
+    startServing(5);
+    callAdmin(
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", manifest.id()), 0.0, "bad", Duration.ofMinutes(2), 0.05));
+    cluster
+        .storeServers
+        .subList(1, 5)
+        .forEach(store -> cutLink(store.getHost(), cluster.clientHosts.getLast()));
+    runForMillis(5000);
+    awaitResult(
+        reader.getVectorsAsync(Collections.nCopies(100, Map.of("id", findKeyOfFirstStore()))));
+    cutAllButTheFirstStoreFromTheRegistry();
+    runUntil(() -> cluster.getImage().deployments().get("eta").activeModel() == null);
+    runForMillis(10_000);
+    assertThat(getWatchState()).isEqualTo(PromotionWatch.State.ROLLING_BACK);
+
+    for (SimulatedStoreServer store : cluster.storeServers.subList(1, 5)) {
+      store.getHost().stopProcess(true);
+      callAdmin(new AdminRequest.ConfirmNodeStopped(store.getHost().getName()));
+    }
+    assertThat(getWatchState()).isEqualTo(PromotionWatch.State.ROLLED_BACK);
+  }
+
+  /** Returns a key without a row in a shard that the first store node reads. */
+  private long findKeyOfFirstStore() {
+    ClusterImage image = cluster.getImage();
+    List<Integer> shardIds = image.keyspaces().get(1).shardIds();
+    return LongStream.range(KEY_COUNT, 10 * KEY_COUNT)
+        .filter(
+            key ->
+                image
+                        .rosters()
+                        .get(
+                            shardIds.get(
+                                Keyspace.getSlotIndex(KeyHash.computeInt64(key), shardIds.size())))
+                        .findReader("store-1")
+                    != null)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private PromotionWatch.State getWatchState() {
+    return callAdmin(new AdminRequest.GetStatus(List.of(), List.of(), List.of("eta")))
+        .deployments()
+        .getFirst()
+        .watch()
+        .state();
+  }
+
+  private void cutAllButTheFirstStoreFromTheRegistry() {
+    for (SimulatedStoreServer store :
+        cluster.storeServers.subList(1, cluster.storeServers.size())) {
+      cutFromRegistry(store, 1000);
+      cutLink(store.getHost(), getStore(1).getHost());
+    }
+  }
+
+  private Manifest createAliasedManifest(String alias) {
+    return callAdmin(
+        new AdminRequest.CreateManifest(List.of(alias + "=orders_view@1:text"), false));
   }
 
   private void startServing(int storeCount) {

@@ -108,6 +108,7 @@ public final class RequestRetrier {
     private ClientRequest.@Nullable Body body;
     private int failureCount;
     private @Nullable String lastFailure;
+    private boolean hasNodeReplied;
 
     Request(
         CompletableFuture<T> future,
@@ -168,7 +169,12 @@ public final class RequestRetrier {
         if (error.getCode() == ErrorCode.TIMEOUT) {
           attemptTimeoutNanos *= 2;
         }
-        lastFailure = error.getMessage();
+        // The deadline usually cuts the last attempt short, which says less than an earlier reply.
+        boolean isLocal = reply instanceof ClientReply.Failure failure && failure.epoch() == 0;
+        if (!(hasNodeReplied && isLocal && error.getCode() == ErrorCode.TIMEOUT)) {
+          lastFailure = error.getMessage();
+          hasNodeReplied = !isLocal;
+        }
         scheduleRetry();
       }
     }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param storeDigest {@link #computeStoreDigest} at the promotion, or {@link #UNKNOWN_STORES}
  * @param finding the counts of the feature with the most missing values; null while WATCHING
  * @param refusal why the gate has refused the rollback, or null
+ * @param isExtended whether an outage has moved {@code endMicros} in this state, which it does once
+ * @param rollbackEpoch that of the rollback, or 0
  */
 @Copyable
 public record PromotionWatch(
@@ -32,7 +34,9 @@ public record PromotionWatch(
     long storeDigest,
     State state,
     @Nullable String finding,
-    @Nullable String refusal)
+    @Nullable String refusal,
+    boolean isExtended,
+    long rollbackEpoch)
     implements PromotionWatchBuilder.With {
 
   /** The {@code storeDigest} of a watch whose counts were in the memory of another cluster. */
@@ -82,11 +86,16 @@ public record PromotionWatch(
   }
 
   public PromotionWatch withVerdict(State newState, String newFinding) {
-    return with().state(newState).finding(newFinding).refusal(null).build();
+    return with().state(newState).finding(newFinding).refusal(null).isExtended(false).build();
   }
 
   public PromotionWatch withRollbackOutcome(State newState, @Nullable String newRefusal) {
     return with().state(newState).refusal(newRefusal).build();
+  }
+
+  /** Returns what callers may see: a rollback has happened only once its epoch is confirmed. */
+  public PromotionWatch withConfirmedState(long confirmedEpoch) {
+    return rollbackEpoch > confirmedEpoch ? withState(State.ROLLING_BACK) : this;
   }
 
   public PromotionWatch withoutManifest(String manifestId) {

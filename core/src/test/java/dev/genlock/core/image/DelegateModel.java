@@ -34,6 +34,7 @@ final class DelegateModel {
     PLEDGES_COVER_OLDER_EPOCHS,
     PLEDGES_COVER_LATER_TERMS,
     PLEDGED_MEMBER_CONFIRMS_ALONE,
+    PLEDGE_IS_REPORTED_FOR_EARLIER_TERMS,
     STOPPED_MEMBER_CONFIRMS_ALONE,
     BLOCKING_COUNT_IS_ONE_LESS,
     EVERY_SUCCESSOR_PROVES_STOP,
@@ -42,6 +43,7 @@ final class DelegateModel {
     FENCE_STARTS_AT_COMMIT,
     EARLY_FENCE_IGNORES_GRANTEES,
     EARLY_FENCE_ACCEPTS_OLD_REPORTS,
+    EARLY_FENCE_ACCEPTS_REPORTS_OF_THE_REMOVAL,
     EARLY_FENCE_NEEDS_ONE_REPORT,
     EARLY_FENCE_FORGETS_GRANTS_OF_STOPPED_MEMBERS
   }
@@ -53,7 +55,7 @@ final class DelegateModel {
       Map<Integer, Long> failureEpochs,
       List<DelegateTerm> terms) {}
 
-  private record Report(long epoch, long pledgedEpoch, Set<Integer> grantees) {}
+  private record Report(long epoch, Set<Long> pledgedTerms, Set<Integer> grantees) {}
 
   private record Message(int dueStep, long order, Runnable delivery) {}
 
@@ -68,6 +70,7 @@ final class DelegateModel {
     final int id = processes.size();
     final int node;
     final Map<Integer, Integer> grantSteps = new HashMap<>();
+    final Set<Long> pledgedTerms = new HashSet<>();
     Image received = new Image(0, Set.of(), Map.of(), List.of());
     Image leased = received;
     boolean isRunning = true;
@@ -95,11 +98,19 @@ final class DelegateModel {
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Integer> registryGrantSteps = new HashMap<>();
   private final Map<Integer, Long> failureEpochs = new HashMap<>();
+
+  /** The epoch at which each process, still live, was removed from the readers of its shard. */
+  private final Map<Integer, Long> removalEpochs = new HashMap<>();
+
   private final Map<Integer, Long> clearedEpochs = new HashMap<>();
   private final long[] confirmedEpochs = new long[STEP_COUNT];
   private final long[] committedEpochs = new long[STEP_COUNT];
   private Image image = new Image(0, Set.of(), Map.of(), List.of());
   private long confirmedEpoch;
+
+  /** What the present leader has confirmed. It starts from the fenced epoch in the log. */
+  private long leaderConfirmedEpoch;
+
   private int step;
   private @Nullable String violation;
 
@@ -164,8 +175,15 @@ final class DelegateModel {
         newestProcesses.set(targetNode.node, successor);
       }
       case 9 -> reports.clear();
+      case 10 -> restartLeader();
       default -> {}
     }
+  }
+
+  /** The new leader must be able to confirm again what its predecessor had confirmed. */
+  private void restartLeader() {
+    reports.clear();
+    leaderConfirmedEpoch = getFencedEpoch();
   }
 
   /** Commits any change at any time, because safety must not depend on the registry's choices. */
@@ -181,9 +199,13 @@ final class DelegateModel {
         live = image.liveProcesses;
       }
       long epoch = image.epoch + 1;
+      // A process that returns joins its shard again.
+      live.stream().filter(id -> !image.liveProcesses.contains(id)).forEach(removalEpochs::remove);
       for (int id : image.liveProcesses) {
         if (!live.contains(id)) {
           failureEpochs.put(id, epoch);
+        } else if (random.nextInt(8) == 0) {
+          removalEpochs.putIfAbsent(id, epoch);
         }
       }
       image = new Image(epoch, live, Map.copyOf(failureEpochs), chooseTerms(epoch, live));
@@ -305,6 +327,7 @@ final class DelegateModel {
     boolean isFull = query.grants.size() >= term.getFullQuorumCount();
     if (isFull && step - process.registryGrantStep > 1) {
       process.pledgedEpoch = query.image.epoch;
+      process.pledgedTerms.add(term.firstEpoch());
     }
     if (query.pledges.size()
         >= (mutation == Mutation.MAJORITY_OF_PLEDGES_SUFFICES
@@ -344,14 +367,22 @@ final class DelegateModel {
   private void sendReport(Store process) {
     Set<Integer> grantees = new HashSet<>(process.grantSteps.keySet());
     grantees.removeIf(id -> step - process.grantSteps.getOrDefault(id, 0) >= READER_LEASE_STEPS);
-    Report report = new Report(process.received.epoch, process.pledgedEpoch, grantees);
+    Set<Long> pledgedTerms = new HashSet<>(process.pledgedTerms);
+    if (mutation == Mutation.PLEDGE_IS_REPORTED_FOR_EARLIER_TERMS) {
+      process.received.terms.stream()
+          .map(DelegateTerm::firstEpoch)
+          .filter(firstEpoch -> firstEpoch <= process.pledgedEpoch)
+          .forEach(pledgedTerms::add);
+    }
+    Report report = new Report(process.received.epoch, pledgedTerms, grantees);
     send(process.id, REGISTRY, () -> reports.put(process.id, report));
   }
 
   private void confirmEpoch() {
-    while (confirmedEpoch < image.epoch && isConfirmed(confirmedEpoch + 1)) {
-      confirmedEpoch++;
+    while (leaderConfirmedEpoch < image.epoch && isConfirmed(leaderConfirmedEpoch + 1)) {
+      leaderConfirmedEpoch++;
     }
+    confirmedEpoch = Math.max(confirmedEpoch, leaderConfirmedEpoch);
     confirmedEpochs[step] = confirmedEpoch;
   }
 
@@ -375,7 +406,8 @@ final class DelegateModel {
           case STOPPED_MEMBER_CONFIRMS_ALONE -> stoppedCount;
           default ->
               countReports(
-                  term, report -> report.epoch >= epoch && report.pledgedEpoch < firstEpoch);
+                  term,
+                  report -> report.epoch >= epoch && !report.pledgedTerms.contains(firstEpoch));
         };
     int slack = mutation == Mutation.BLOCKING_COUNT_IS_ONE_LESS ? 1 : 0;
     if (holderCount + stoppedCount + slack >= term.getBlockingCount()) {
@@ -383,7 +415,22 @@ final class DelegateModel {
     }
     boolean isConfirmed = unpledgedCount >= term.getUnpledgedBlockingCount();
     minorityConfirmationCount += isConfirmed ? 1 : 0;
+    if (!isConfirmed && epoch <= confirmedEpoch && hasUnpledgedReporters(term, epoch)) {
+      violation =
+          "a new leader cannot confirm an epoch with members that never pledged in its term";
+    }
     return isConfirmed;
+  }
+
+  private boolean hasUnpledgedReporters(DelegateTerm term, long epoch) {
+    return countMembers(
+            term,
+            id ->
+                reports.containsKey(id)
+                    && reports.get(id).epoch >= epoch
+                    && !stopSteps.containsKey(id)
+                    && !processes.get(id).pledgedTerms.contains(term.firstEpoch()))
+        >= term.getUnpledgedBlockingCount();
   }
 
   private long getFencedEpoch() {
@@ -393,10 +440,15 @@ final class DelegateModel {
 
   private void clearFailedReaders() {
     failureEpochs.forEach(
-        (id, epoch) -> {
+        (id, failureEpoch) -> {
+          Long epoch = removalEpochs.getOrDefault(id, failureEpoch);
+          long reportedEpoch =
+              mutation == Mutation.EARLY_FENCE_ACCEPTS_REPORTS_OF_THE_REMOVAL
+                  ? epoch
+                  : failureEpoch;
           if (!image.liveProcesses.contains(id)
               && step - registryGrantSteps.getOrDefault(id, 0) >= READER_LEASE_STEPS
-              && image.terms.stream().allMatch(term -> hasFenced(term, id, epoch))) {
+              && image.terms.stream().allMatch(term -> hasFenced(term, id, reportedEpoch))) {
             earlyFenceCount += epoch.equals(clearedEpochs.put(id, epoch)) ? 0 : 1;
           }
         });

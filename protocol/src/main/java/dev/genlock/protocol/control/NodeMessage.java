@@ -7,6 +7,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.profile.VersionProfile;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,12 +134,28 @@ public sealed interface NodeMessage {
    * A delegate grants no lease on an epoch below {@code epoch}. It sends this with each heartbeat
    * and for each new epoch, and gets no reply.
    *
-   * @param pledgedEpoch the epoch at which it last pledged, or 0
+   * @param pledgedTerms the first epoch of each term of its image in which it has pledged
    * @param grantees the processes that it has granted a lease within the reader fence time
    */
   record DelegateReport(
-      Roster.Reader delegate, long epoch, long pledgedEpoch, List<Roster.Reader> grantees)
+      Roster.Reader delegate,
+      long epoch,
+      List<Long> pledgedTerms,
+      List<Roster.Reader> grantees,
+      ManifestBacklog manifests)
       implements NodeMessage {}
+
+  /**
+   * The manifests that are admitted at {@code epoch}, and that a delegate has yet to fetch.
+   *
+   * @param idHashes the hash code of each id, which keeps the report of a large promotion small
+   */
+  record ManifestBacklog(long epoch, Set<Integer> idHashes) {
+    /** Returns whether the delegate needs no fetch of a manifest of {@code admittedEpoch}. */
+    public boolean isFetched(String manifestId, long admittedEpoch) {
+      return epoch >= admittedEpoch && !idHashes.contains(manifestId.hashCode());
+    }
+  }
 
   /** Asks any registry node for its {@link RegistryMessage.ClockReply}. */
   record ClockQuery(long sentNanos) implements NodeMessage {}

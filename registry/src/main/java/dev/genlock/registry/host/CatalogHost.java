@@ -9,6 +9,7 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.catalog.tables.CatalogTables;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,24 @@ public interface CatalogHost {
 
   /** Returns an epoch below which no lease lasts. It follows a confirmation by the fence time. */
   long getFencedEpoch();
+
+  /** Returns an epoch below which no lease can start. */
+  default long getConfirmedEpoch() {
+    return getImage().epoch();
+  }
+
+  /**
+   * Returns what {@link #getFencedEpoch} returned {@code ageNanos} ago, or at the start of this
+   * leadership if that is later.
+   */
+  default long getEarlierFencedEpoch(long ageNanos) {
+    return getFencedEpoch();
+  }
+
+  /** Returns whether the lease delegates can supply these manifests of {@code epoch}. */
+  default boolean hasDelegatedManifests(Collection<String> manifestIds, long epoch) {
+    return true;
+  }
 
   /** Returns why epochs are not being confirmed, or null. Valid on the leader. */
   default @Nullable String describeFenceProblem() {

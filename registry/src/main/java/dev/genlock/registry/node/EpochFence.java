@@ -6,16 +6,19 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.DelegateReport;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.state.RegistryState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -28,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochFence {
   private static final long CONFIRMATION_TIMEOUT_NANOS = 5_000_000_000L;
+
+  /** The longest time for which {@link #getEarlierFencedEpoch} can look back. */
+  private static final long HISTORY_NANOS = 120_000_000_000L;
+
+  /** A manifest then outlasts the loss of the registry and of one store node. */
+  private static final int MANIFEST_COPY_COUNT = 2;
 
   private record Confirmation(long epoch, long timeNanos) {}
 
@@ -43,6 +52,10 @@ final class EpochFence {
 
   private final ArrayDeque<Confirmation> unfencedConfirmations = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** Each recent value of {@link #fencedEpoch} with its time, after the last older one. */
+  private final List<Confirmation> fenceHistory = new ArrayList<>();
+
   private long confirmedEpoch;
   private long fencedEpoch;
 
@@ -55,6 +68,7 @@ final class EpochFence {
     fencedEpoch = state.getFencedEpoch();
     confirmedEpoch = fencedEpoch;
     progressNanos = loop.getNanoTime();
+    fenceHistory.add(new Confirmation(fencedEpoch, progressNanos));
   }
 
   long getConfirmedEpoch() {
@@ -63,6 +77,38 @@ final class EpochFence {
 
   long getFencedEpoch() {
     return fencedEpoch;
+  }
+
+  /**
+   * Returns the epoch that was fenced {@code ageNanos} ago, or at the takeover if that is later.
+   */
+  long getEarlierFencedEpoch(long ageNanos) {
+    return fenceHistory.reversed().stream()
+        .filter(fence -> loop.getNanoTime() - fence.timeNanos >= ageNanos)
+        .findFirst()
+        .orElse(fenceHistory.getFirst())
+        .epoch;
+  }
+
+  /** Returns whether enough live delegates hold each of the manifests of {@code epoch}. */
+  boolean hasDelegatedManifests(Collection<String> manifestIds, long epoch) {
+    ClusterImage image = state.getImage();
+    List<Roster.Reader> members =
+        image.getDelegateTerm().members().stream()
+            .map(DelegateTerm.Member::toProcess)
+            .filter(image::isLive)
+            .toList();
+    List<NodeMessage.ManifestBacklog> backlogs =
+        members.stream()
+            .map(reports::get)
+            .filter(Objects::nonNull)
+            .map(DelegateReport::manifests)
+            .toList();
+    return manifestIds.stream()
+        .allMatch(
+            id ->
+                backlogs.stream().filter(backlog -> backlog.isFetched(id, epoch)).count()
+                    >= Math.min(MANIFEST_COPY_COUNT, members.size()));
   }
 
   /** Every report stays true, so their order affects only the time of a confirmation. */
@@ -107,6 +153,10 @@ final class EpochFence {
     while (!unfencedConfirmations.isEmpty()
         && nowNanos - unfencedConfirmations.getFirst().timeNanos >= LeaseTimes.FENCE_NANOS) {
       fencedEpoch = unfencedConfirmations.removeFirst().epoch;
+      fenceHistory.add(new Confirmation(fencedEpoch, nowNanos));
+    }
+    while (fenceHistory.size() > 1 && nowNanos - fenceHistory.get(1).timeNanos >= HISTORY_NANOS) {
+      fenceHistory.removeFirst();
     }
     while (!waiters.isEmpty() && waiters.getFirst().epoch <= confirmedEpoch) {
       waiters.removeFirst().onConfirmed.run();
@@ -192,7 +242,7 @@ final class EpochFence {
         epochs.add(Long.MAX_VALUE);
       } else if (report != null) {
         epochs.add(report.epoch());
-        if (report.pledgedEpoch() < term.firstEpoch()) {
+        if (!report.pledgedTerms().contains(term.firstEpoch())) {
           unpledgedEpochs.add(report.epoch());
         }
       }
@@ -217,7 +267,7 @@ final class EpochFence {
   boolean hasPledgedMember(DelegateTerm term) {
     return term.members().stream()
         .map(member -> reports.get(member.toProcess()))
-        .anyMatch(report -> report != null && report.pledgedEpoch() >= term.firstEpoch());
+        .anyMatch(report -> report != null && report.pledgedTerms().contains(term.firstEpoch()));
   }
 
   private String describeOpenTerm() {

@@ -20,6 +20,7 @@ import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.state.WorkingState;
 import dev.genlock.registry.time.ClusterClock;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,24 @@ record NodeCatalogHost(
   public long getFencedEpoch() {
     Leader leader = findLeader.get();
     return leader == null ? state.getFencedEpoch() : leader.getFence().getFencedEpoch();
+  }
+
+  @Override
+  public long getConfirmedEpoch() {
+    Leader leader = findLeader.get();
+    return leader == null ? state.getFencedEpoch() : leader.getFence().getConfirmedEpoch();
+  }
+
+  @Override
+  public long getEarlierFencedEpoch(long ageNanos) {
+    Leader leader = findLeader.get();
+    return leader == null ? 0 : leader.getFence().getEarlierFencedEpoch(ageNanos);
+  }
+
+  @Override
+  public boolean hasDelegatedManifests(Collection<String> manifestIds, long epoch) {
+    Leader leader = findLeader.get();
+    return leader != null && leader.getFence().hasDelegatedManifests(manifestIds, epoch);
   }
 
   @Override

@@ -22,8 +22,14 @@ final class ReaderFencer {
   private final RecentGrants grants = new RecentGrants();
   private final long takeoverNanos;
 
-  /** The last epoch at which each failed and departing process left a shard. */
-  private final Map<Roster.Reader, Long> departureEpochs = new LinkedHashMap<>();
+  /**
+   * The last epoch at which a failed process left a shard, and one from then on that shows it as
+   * failed. A delegate refuses a reader lease only after it has seen that: a removal of a live
+   * process from a roster does not stop it.
+   */
+  private record Departure(long epoch, long failedEpoch) {}
+
+  private Map<Roster.Reader, Departure> departures = Map.of();
 
   private long examinedEpoch;
   private long oldestDepartureEpoch = Long.MAX_VALUE;
@@ -43,7 +49,7 @@ final class ReaderFencer {
 
   boolean hasFailedReaders(ClusterImage image) {
     examineImage(image);
-    return !departureEpochs.isEmpty();
+    return !departures.isEmpty();
   }
 
   /**
@@ -57,7 +63,7 @@ final class ReaderFencer {
   private void examineImage(ClusterImage image) {
     if (image.epoch() != examinedEpoch) {
       examinedEpoch = image.epoch();
-      departureEpochs.clear();
+      Map<Roster.Reader, Long> departureEpochs = new LinkedHashMap<>();
       oldestDepartureEpoch = Long.MAX_VALUE;
       for (Roster roster : image.rosters().values()) {
         for (Roster.Departing member : roster.departing()) {
@@ -68,6 +74,17 @@ final class ReaderFencer {
           }
         }
       }
+      Map<Roster.Reader, Departure> previous = departures;
+      departures = new LinkedHashMap<>();
+      departureEpochs.forEach(
+          (process, epoch) -> {
+            Departure known = previous.get(process);
+            departures.put(
+                process,
+                known != null && known.epoch == epoch
+                    ? known
+                    : new Departure(epoch, image.epoch()));
+          });
     }
   }
 
@@ -79,9 +96,9 @@ final class ReaderFencer {
       return null;
     }
     List<Roster.Reader> fenced =
-        departureEpochs.entrySet().stream()
+        departures.entrySet().stream()
             .filter(entry -> !grants.getGrantees(nowNanos).contains(entry.getKey()))
-            .filter(entry -> fence.hasFencedReader(entry.getKey(), entry.getValue()))
+            .filter(entry -> fence.hasFencedReader(entry.getKey(), entry.getValue().failedEpoch))
             .map(Map.Entry::getKey)
             .toList();
     return fenced.isEmpty() ? null : new Command.ClearFailedReaders(image.epoch(), fenced);

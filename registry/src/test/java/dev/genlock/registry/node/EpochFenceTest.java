@@ -112,6 +112,29 @@ class EpochFenceTest {
   }
 
   @Test
+  void readerThatFailsAfterItsRemovalIsClearedOnlyOnReportsOfItsFailure() {
+    int shardId = registry.getRosters().iterator().next().shardId();
+    FakeStoreNode removed = registry.stores.get("n0");
+    Roster.Reader process = new Roster.Reader("n0", removed.getIncarnation());
+    registry.runCommand(
+        editor ->
+            registry
+                .getRosters()
+                .forEach(
+                    roster ->
+                        editor.rosters.put(removeReader(roster, process, editor.getNextEpoch()))));
+    long removalEpoch = registry.getImage().epoch();
+    registry.loop.runForMillis(10);
+    registry.stores.get("n1").maxReportedEpoch = removalEpoch;
+    removed.maxReportedEpoch = removalEpoch;
+    removed.kill();
+    registry.loop.runUntil(1000, () -> !registry.isLive("n0"));
+    assertThat(registry.getRoster(shardId).departing()).allMatch(d -> d.epoch() == removalEpoch);
+
+    assertThat(registry.loop.runUntil(3300, () -> !hasDeparting())).isGreaterThanOrEqualTo(2000);
+  }
+
+  @Test
   void restartOfAllDelegatesDelaysWritesForTheReaderFenceTimeOnly() {
     List.of("n0", "n1", "n2").forEach(id -> registry.restartStore(id, "disk-" + id));
     registry.loop.runUntil(5000, this::hasDeparting);
@@ -128,6 +151,21 @@ class EpochFenceTest {
     registry.loop.runForMillis(5000);
 
     assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+  }
+
+  private static Roster removeReader(Roster roster, Roster.Reader process, long epoch) {
+    return new Roster(
+        roster.shardId(),
+        roster.keyspaceId(),
+        roster.version() + 1,
+        roster.term() + 1,
+        "n1",
+        false,
+        roster.voters(),
+        List.of("n1", "n2"),
+        roster.readers().stream().filter(reader -> !reader.equals(process)).toList(),
+        List.of(new Roster.Departing(process.nodeId(), process.incarnation(), epoch)),
+        roster.target());
   }
 
   private void pledgeAndSilenceOthers() {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -45,6 +46,8 @@ public final class FakeStoreNode implements Connection {
 
   /** What it reports as a lease delegate. */
   public long pledgedEpoch;
+
+  public long maxReportedEpoch = Long.MAX_VALUE;
 
   public List<Roster.Reader> grantees = List.of();
   public long wallErrorMicros;
@@ -164,7 +167,7 @@ public final class FakeStoreNode implements Connection {
       return;
     }
     requestLease();
-    sendDelegateReport();
+    sendDelegateReport(image.epoch());
     if (followsTargets) {
       image.rosters().values().stream()
           .filter(roster -> roster.primary().equals(registration.nodeId()))
@@ -172,14 +175,18 @@ public final class FakeStoreNode implements Connection {
     }
   }
 
-  private void sendDelegateReport() {
+  private void sendDelegateReport(long epoch) {
     if (!silent) {
       sendMessage(
           new NodeMessage.DelegateReport(
               new Roster.Reader(registration.nodeId(), incarnation),
-              image.epoch(),
-              pledgedEpoch,
-              grantees));
+              Math.min(epoch, maxReportedEpoch),
+              pledgedEpoch == 0
+                  ? List.of()
+                  : Stream.ofNullable(registry.getImage().delegateTerms().floorKey(pledgedEpoch))
+                      .toList(),
+              grantees,
+              new NodeMessage.ManifestBacklog(epoch, Set.of())));
     }
   }
 
@@ -211,16 +218,11 @@ public final class FakeStoreNode implements Connection {
           image = delta.epoch() > image.epoch() ? image.apply(delta) : image;
         }
         if (!grant.deltas().isEmpty()) {
-          sendDelegateReport();
+          sendDelegateReport(image.epoch());
         }
       }
-      case RegistryMessage.ImageUpdate update when !silent ->
-          sendMessage(
-              new NodeMessage.DelegateReport(
-                  new Roster.Reader(registration.nodeId(), incarnation),
-                  update.changes().deltas().getLast().epoch(),
-                  pledgedEpoch,
-                  grantees));
+      case RegistryMessage.ImageUpdate update ->
+          sendDelegateReport(update.changes().deltas().getLast().epoch());
       case RegistryMessage.StatusRequest request when !silent -> answerStatusRequest(request);
       case RegistryMessage.WallTimeQuery query when !silent ->
           sendMessage(

@@ -13,6 +13,8 @@ import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ final class Delegate {
   private final ImageReceiver receiver;
   private final ImageTransfers transfers;
   private final RecentGrants grants = new RecentGrants();
+
+  /** The first epochs of the terms of the received image in which this process has pledged. */
+  private final Set<Long> pledgedTerms = new TreeSet<>();
+
   private long pledgedEpoch;
   private long activatedEpoch;
 
@@ -104,12 +110,18 @@ final class Delegate {
   }
 
   /** Returns what the registry needs to confirm epochs, or null if no term names {@code self}. */
-  NodeMessage.@Nullable DelegateReport createReport(Roster.Reader self) {
+  NodeMessage.@Nullable DelegateReport createReport(
+      Roster.Reader self, NodeMessage.ManifestBacklog manifests) {
     ClusterImage image = receiver.getImage();
+    pledgedTerms.retainAll(image.delegateTerms().keySet());
     return image.delegateTerms().values().stream().noneMatch(term -> term.hasMember(self))
         ? null
         : new NodeMessage.DelegateReport(
-            self, image.epoch(), pledgedEpoch, List.copyOf(grants.getGrantees(loop.getNanoTime())));
+            self,
+            image.epoch(),
+            List.copyOf(pledgedTerms),
+            List.copyOf(grants.getGrantees(loop.getNanoTime())),
+            manifests);
   }
 
   /** Pledges in the term of the received image. Returns false if it had done so before. */
@@ -119,6 +131,7 @@ final class Delegate {
       return false;
     }
     pledgedEpoch = image.epoch();
+    pledgedTerms.add(image.getDelegateTerm().firstEpoch());
     return true;
   }
 

@@ -40,6 +40,9 @@ final class DelegateSession {
 
     void queryAgain();
 
+    /** Sends {@link #createReport} to the registry. */
+    void sendReport();
+
     /** See {@link RegistrySession#callAdmin}. */
     void callRegistry(byte[] request, Consumer<byte @Nullable []> callback);
 
@@ -59,7 +62,9 @@ final class DelegateSession {
     this.loop = loop;
     this.receiver = receiver;
     this.owner = owner;
-    manifests = new ManifestCache(loop, heapBytes / MANIFEST_HEAP_DIVISOR, owner::callRegistry);
+    manifests =
+        new ManifestCache(
+            loop, heapBytes / MANIFEST_HEAP_DIVISOR, owner::callRegistry, owner::sendReport);
     delegate = new Delegate(loop, imageEncoder, receiver);
     connections = new DelegateConnections(loop, network, receiver::getImage, this::handleReply);
   }
@@ -72,11 +77,6 @@ final class DelegateSession {
         .removeIf(round -> nowNanos - round.sendTime.leaseNanos() > LeaseTimes.LEASE_NANOS);
     connections.refreshConnections(owner.getSelf());
     delegate.removeIdleTransfers();
-    if (!owner.isRegistryLate()) {
-      ClusterImage image = receiver.getImage();
-      manifests.followImage(
-          image.getDelegateTerm().hasMember(owner.getSelf()) ? image : ClusterImage.EMPTY);
-    }
   }
 
   /** Asks the delegates for a manifest. Each that holds it causes an {@link Owner#onManifest}. */
@@ -97,8 +97,10 @@ final class DelegateSession {
     }
   }
 
+  /** Starts to fetch the manifests of the received image, and describes this delegate. */
   NodeMessage.@Nullable DelegateReport createReport() {
-    return delegate.createReport(owner.getSelf());
+    manifests.followImage(receiver.getImage(), owner.getSelf());
+    return delegate.createReport(owner.getSelf(), manifests.getBacklog());
   }
 
   /** A process that is marked failed asks nobody, so that its lease ends and its clients leave. */

@@ -2,20 +2,26 @@ package dev.genlock.store.lease;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.DelegateTerm;
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.Route;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +44,15 @@ final class ManifestCache {
   private final EventLoop loop;
   private final long maxByteCount;
   private final BiConsumer<byte[], Consumer<byte @Nullable []>> callRegistry;
-  private final ArrayDeque<String> missingIds = new ArrayDeque<>();
+  private final Runnable onProgress;
+
+  /** In the order of their fetches. An id stays until its manifest is held. */
+  private SequencedSet<String> missingIds = new LinkedHashSet<>();
+
   private Map<String, byte[]> repliesById = new HashMap<>();
   private Map<String, Deployment> scannedDeployments = Map.of();
+  private long scannedEpoch;
+  private boolean isScanScheduled;
   private long nextScanNanos;
   private long byteCount;
 
@@ -49,11 +61,14 @@ final class ManifestCache {
 
   private long nextFetchNanos;
 
+  /** {@code onProgress} must call {@link #followImage}, and report the backlog. */
   ManifestCache(
       EventLoop loop,
       long maxByteCount,
-      BiConsumer<byte[], Consumer<byte @Nullable []>> callRegistry) {
+      BiConsumer<byte[], Consumer<byte @Nullable []>> callRegistry,
+      Runnable onProgress) {
     this.loop = loop;
+    this.onProgress = onProgress;
     this.maxByteCount = maxByteCount;
     this.callRegistry = callRegistry;
     nextScanNanos = loop.getNanoTime();
@@ -79,19 +94,74 @@ final class ManifestCache {
     return repliesById.get(manifestId);
   }
 
-  /** Drops the manifests that {@code image} does not admit, and fetches the missing ones. */
+  NodeMessage.ManifestBacklog getBacklog() {
+    return new NodeMessage.ManifestBacklog(
+        scannedEpoch,
+        byteCount >= maxByteCount
+            ? Set.of()
+            : missingIds.stream().map(String::hashCode).collect(Collectors.toSet()));
+  }
+
+  /**
+   * Drops the manifests that {@code image} does not admit, and fetches the missing ones. Only a
+   * delegate holds any.
+   */
   @SuppressWarnings("ReferenceEquality") // An unchanged table keeps its instance.
-  void followImage(ClusterImage image) {
-    if (image.deployments() != scannedDeployments && loop.getNanoTime() - nextScanNanos >= 0) {
-      scannedDeployments = image.deployments();
+  void followImage(ClusterImage image, Roster.Reader self) {
+    List<Roster.Reader> members =
+        image.getDelegateTerm().members().stream().map(DelegateTerm.Member::toProcess).toList();
+    int memberIndex = members.indexOf(self);
+    Map<String, Deployment> deployments =
+        (memberIndex < 0 ? ClusterImage.EMPTY : image).deployments();
+    long delayNanos = nextScanNanos - loop.getNanoTime();
+    if (deployments != scannedDeployments && delayNanos <= 0) {
       long routeCount =
-          scannedDeployments.values().stream()
-              .mapToLong(deployment -> deployment.routes().size())
-              .sum();
+          deployments.values().stream().mapToLong(deployment -> deployment.routes().size()).sum();
       nextScanNanos = loop.getNanoTime() + routeCount * SCAN_PAUSE_PER_ROUTE_NANOS;
+      Map<String, Deployment> previous = scannedDeployments;
+      scannedDeployments = deployments;
       scanDeployments();
+      prioritizeChanges(previous, memberIndex, members.size());
+    }
+    if (deployments == scannedDeployments) {
+      scannedEpoch = memberIndex < 0 ? 0 : image.epoch();
+    } else if (!isScanScheduled) {
+      isScanScheduled = true;
+      loop.schedule(
+          delayNanos,
+          () -> {
+            isScanScheduled = false;
+            onProgress.run();
+          });
     }
     fetchNextBatch();
+  }
+
+  /**
+   * Moves to the front the manifests that have been admitted or activated since {@code previous},
+   * for which a reply waits. Each delegate starts at another offset, so that together they hold all
+   * of them early.
+   */
+  private void prioritizeChanges(
+      Map<String, Deployment> previous, int memberIndex, int memberCount) {
+    if (missingIds.isEmpty()) {
+      return;
+    }
+    List<String> changedIds = new ArrayList<>();
+    for (Deployment deployment : scannedDeployments.values()) {
+      Deployment before = previous.get(deployment.name());
+      for (Route route : deployment.routes()) {
+        String id = route.manifestId();
+        if (missingIds.contains(id)
+            && (id.equals(deployment.activeManifestId())
+                ? before == null || !id.equals(before.activeManifestId())
+                : !previous.isEmpty() && (before == null || before.findRoute(id) == null))) {
+          changedIds.add(id);
+        }
+      }
+    }
+    Collections.rotate(changedIds, -changedIds.size() * memberIndex / memberCount);
+    changedIds.reversed().forEach(missingIds::addFirst);
   }
 
   private void scanDeployments() {
@@ -107,7 +177,8 @@ final class ManifestCache {
         .forEach(deployment -> deployment.routes().forEach(route -> ids.add(route.manifestId())));
     Map<String, byte[]> previous = repliesById;
     repliesById = new HashMap<>();
-    missingIds.clear();
+    SequencedSet<String> previousMissingIds = missingIds;
+    missingIds = new LinkedHashSet<>();
     byteCount = 0;
     int index = 0;
     for (String id : ids) {
@@ -122,16 +193,16 @@ final class ManifestCache {
         addReply(id, reply);
       }
     }
+    previousMissingIds.reversed().stream()
+        .filter(missingIds::contains)
+        .forEach(missingIds::addFirst);
   }
 
   private void fetchNextBatch() {
     if (fetchingCount > 0 || byteCount >= maxByteCount || loop.getNanoTime() - nextFetchNanos < 0) {
       return;
     }
-    List<String> ids = new ArrayList<>();
-    while (ids.size() < MAX_BATCH_SIZE && !missingIds.isEmpty()) {
-      ids.add(missingIds.removeFirst());
-    }
+    List<String> ids = missingIds.stream().limit(MAX_BATCH_SIZE).toList();
     fetchingCount = ids.size();
     for (String id : ids) {
       callRegistry.accept(
@@ -144,9 +215,10 @@ final class ManifestCache {
 
   /** {@code reply} is null after a failure, which {@link #followImage} retries. */
   private void handleReply(String id, byte @Nullable [] reply, int batchSize) {
-    if (reply == null) {
+    boolean isNeeded = missingIds.remove(id);
+    if (isNeeded && reply == null) {
       missingIds.addLast(id);
-    } else if (byteCount < maxByteCount) {
+    } else if (isNeeded && reply != null && byteCount < maxByteCount) {
       addReply(id, reply);
     }
     if (--fetchingCount == 0) {
@@ -154,6 +226,7 @@ final class ManifestCache {
       nextFetchNanos = loop.getNanoTime() + pauseNanos;
       if (reply != null) {
         loop.schedule(pauseNanos, this::fetchNextBatch);
+        onProgress.run();
       }
     }
   }

@@ -46,6 +46,9 @@ public final class RegistrySession implements NodeSession {
   private static final long RENEWAL_TIMEOUT_NANOS = 2_000_000_000L;
   private static final long ADMIN_TIMEOUT_NANOS = 60_000_000_000L;
 
+  /** Replies to rollouts wait for a delegate's fetches, so it repeats a lost one soon. */
+  private static final long MANIFEST_FETCH_TIMEOUT_NANOS = 5_000_000_000L;
+
   private final EventLoop loop;
   private final NodeMessage.Register registration;
   private final Listener listener;
@@ -272,19 +275,30 @@ public final class RegistrySession implements NodeSession {
   public void callAdmin(byte[] request, Consumer<byte @Nullable []> callback) {
     String manifestId = ManifestCache.findRequestedId(request);
     if (manifestId != null && isRegistryLate()) {
-      requestManifestFromDelegates(manifestId, callback);
+      // A late registry may only be slow.
+      requestManifestFromDelegates(
+          manifestId,
+          reply -> {
+            if (reply == null) {
+              callRegistry(request, manifestId, ADMIN_TIMEOUT_NANOS, callback);
+            } else {
+              callback.accept(reply);
+            }
+          });
     } else {
-      callRegistry(request, manifestId, callback);
+      callRegistry(request, manifestId, ADMIN_TIMEOUT_NANOS, callback);
     }
   }
 
   private void callRegistry(
-      byte[] request, @Nullable String manifestId, Consumer<byte @Nullable []> callback) {
+      byte[] request,
+      @Nullable String manifestId,
+      long timeoutNanos,
+      Consumer<byte @Nullable []> callback) {
     long requestId = nextRequestId++;
     Address address = connections.sendAdminCall(new NodeMessage.AdminCall(requestId, request));
     adminCalls.put(
-        requestId,
-        new AdminCall(address, manifestId, loop.getNanoTime() + ADMIN_TIMEOUT_NANOS, callback));
+        requestId, new AdminCall(address, manifestId, loop.getNanoTime() + timeoutNanos, callback));
   }
 
   private void requestManifestFromDelegates(
@@ -564,7 +578,7 @@ public final class RegistrySession implements NodeSession {
 
     @Override
     public void callRegistry(byte[] request, Consumer<byte @Nullable []> callback) {
-      RegistrySession.this.callRegistry(request, null, callback);
+      RegistrySession.this.callRegistry(request, null, MANIFEST_FETCH_TIMEOUT_NANOS, callback);
     }
 
     @Override
@@ -573,6 +587,11 @@ public final class RegistrySession implements NodeSession {
       if (call != null) {
         call.callback.accept(result.reply());
       }
+    }
+
+    @Override
+    public void sendReport() {
+      sendDelegateReport();
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.store.testing.TestLoop;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class DelegateTest {
     assertThat(tryGrant(2).coversEpoch()).isFalse();
     assertThat(tryGrant(3).coversEpoch()).isTrue();
     assertThat(tryGrant(4).coversEpoch()).isTrue();
-    assertThat(delegate.createReport(SELF).grantees()).containsExactly(REQUESTER);
+    assertThat(createReport().grantees()).containsExactly(REQUESTER);
   }
 
   @Test
@@ -61,7 +62,19 @@ class DelegateTest {
     startTerm();
 
     assertThat(delegate.isActivated()).isFalse();
-    assertThat(delegate.createReport(SELF).pledgedEpoch()).isEqualTo(2);
+    assertThat(createReport().pledgedTerms()).containsExactly(2L);
+  }
+
+  @Test
+  void pledgeIsNotReportedForAnEarlierTerm() {
+    startTerm();
+    delegate.tryPledge();
+
+    assertThat(createReport().pledgedTerms()).containsExactly(3L);
+  }
+
+  private NodeMessage.DelegateReport createReport() {
+    return delegate.createReport(SELF, new NodeMessage.ManifestBacklog(0, Set.of()));
   }
 
   private RegistryMessage.DelegateGrant tryGrant(long epoch) {

@@ -46,7 +46,8 @@ class WatchReportsTest {
   }
 
   private static ClusterImage createImage(PromotionWatch.State state) {
-    PromotionWatch watch = new PromotionWatch(7, 0, 0, 0.1, List.of("m"), 0, state, null, null);
+    PromotionWatch watch =
+        new PromotionWatch(7, 0, 0, 0.1, List.of("m"), 0, state, null, null, false, 0);
     ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
     editor.deployments.put(new Deployment("eta", "m", List.of(), null, watch, 0));
     return editor.toImage();

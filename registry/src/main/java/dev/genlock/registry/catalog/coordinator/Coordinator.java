@@ -151,7 +151,7 @@ public final class Coordinator {
 
   /**
    * Executes {@code call}. The reply to a change also acknowledges all earlier changes, so every
-   * change waits for the delegates and the admission fence.
+   * change waits for the delegates and the admission fence. A dry run acknowledges nothing.
    */
   private CompletableFuture<byte[]> executeRequest(AdminEnvelope call) {
     RequestContext context = new RequestContext(call.request(), call.options(), services);
@@ -165,7 +165,8 @@ public final class Coordinator {
       }
       return context.handler.prepare(context);
     }
-    if (context.handler.hasTrait(RequestHandler.Trait.UNBLOCKS_CONFIRMATION)) {
+    if (context.options.dryRun()
+        || context.handler.hasTrait(RequestHandler.Trait.UNBLOCKS_CONFIRMATION)) {
       return services.keys.keepFirstOutcome(context);
     }
     CompletableFuture<byte[]> fenced = new CompletableFuture<>();
@@ -178,7 +179,8 @@ public final class Coordinator {
                   () -> admissionFence.runWhenFenced(() -> fenced.complete(bytes)),
                   fenced::completeExceptionally);
               return fenced;
-            });
+            })
+        .thenCompose(bytes -> ManifestWait.delayReply(context, bytes));
   }
 
   private static byte[] encodeFailure(Throwable failure) {

@@ -34,16 +34,27 @@ final class LeaderContext {
   final CatalogHost host;
   final CatalogStateMachine stateMachine;
   private final long rollbackWindowMicros;
+  private final long startNanos;
   private boolean closed;
 
   LeaderContext(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
     this.host = host;
+    startNanos = host.getLoop().getNanoTime();
     this.stateMachine = stateMachine;
     rollbackWindowMicros = TimeUnit.MICROSECONDS.convert(rollbackWindow);
   }
 
   void close() {
     closed = true;
+  }
+
+  long getNanoTime() {
+    return host.getLoop().getNanoTime();
+  }
+
+  /** Returns for how long this term has lasted. */
+  long getTermDurationNanos() {
+    return getNanoTime() - startNanos;
   }
 
   boolean isClosed() {

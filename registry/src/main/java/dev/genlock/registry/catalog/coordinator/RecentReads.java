@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Gathers the last reads of a deployment, each of which only the node that served it knows. */
 final class RecentReads {
@@ -77,28 +78,46 @@ final class RecentReads {
 
   private static void checkNodes(
       LeaderContext leader, String deployment, Map<String, NodeInfo> answeredNodes) {
-    // A node can serve reads under its lease after it was declared failed.
+    // A failed process can serve until its failure is fenced, which the delegates may delay.
+    long windowNanos = TimeUnit.MICROSECONDS.toNanos(RolloutManager.RECENT_READ_MICROS);
     Instant start =
-        Timestamps.toInstant(leader.host.getClusterTimeMicros() - RolloutManager.RECENT_READ_MICROS)
-            .minusNanos(LeaseTimes.FENCE_NANOS);
-    for (HistoryReply.Entry failure : leader.stateMachine.listNodeFailures(start)) {
-      for (String nodeId : failure.subjects()) {
+        Timestamps.toInstant(leader.host.getClusterTimeMicros())
+            .minusNanos(windowNanos + LeaseTimes.FENCE_NANOS);
+    // An earlier leader may have fenced any failure, or seen any restart, within the window.
+    boolean knowsFenceTimes = leader.getTermDurationNanos() >= windowNanos;
+    for (HistoryReply.Entry change :
+        leader.stateMachine.listLivenessChanges(
+            start, leader.host.getEarlierFencedEpoch(windowNanos))) {
+      for (String nodeId : change.subjects()) {
         NodeInfo node = answeredNodes.get(nodeId);
-        if (node == null || node.incarnation() > failure.epoch()) {
-          throw new GenlockException(
-              ErrorCode.CONFLICT,
-              "store node %s failed at %s, so its reads of deployment %s are unknown; wait for 1m, or use force"
-                  .formatted(nodeId, failure.time(), deployment));
+        if (change.action().equals(HistoryReply.NODE_FAILED)
+            ? node == null || node.incarnation() > change.epoch()
+            : !knowsFenceTimes && node != null && node.incarnation() == change.epoch()) {
+          throw createRefusal(leader, nodeId, deployment);
         }
       }
     }
     for (NodeInfo node : leader.host.getImage().nodes().values()) {
-      if (node.live() && !answeredNodes.containsKey(node.id())) {
+      if (!node.live() && !knowsFenceTimes) {
+        throw createRefusal(leader, node.id(), deployment);
+      } else if (node.live() && !answeredNodes.containsKey(node.id())) {
         throw new GenlockException(
             ErrorCode.UNAVAILABLE,
             "store node %s did not report its reads of deployment %s; retry, or use force"
                 .formatted(node.id(), deployment));
       }
     }
+  }
+
+  private static GenlockException createRefusal(
+      LeaderContext leader, String nodeId, String deployment) {
+    String fenceProblem = leader.host.describeFenceProblem();
+    return new GenlockException(
+        ErrorCode.CONFLICT,
+        "store node %s failed and may have served within the last minute, so its reads of deployment %s are unknown; %s"
+            .formatted(
+                nodeId,
+                deployment,
+                fenceProblem == null ? "wait for 1m, or use force" : fenceProblem));
   }
 }

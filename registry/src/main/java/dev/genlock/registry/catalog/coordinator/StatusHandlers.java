@@ -67,6 +67,7 @@ final class StatusHandlers {
     NodesReply nodes = leader.host.describeNodes();
     List<String> warnings = new ArrayList<>(context.services.erasures.listWarnings());
     warnings.addAll(context.services.historyNode.listWarnings());
+    long confirmedEpoch = leader.host.getConfirmedEpoch();
     String fenceProblem = leader.host.describeFenceProblem();
     if (fenceProblem != null) {
       warnings.add(fenceProblem);
@@ -80,7 +81,7 @@ final class StatusHandlers {
             StatusEncoder.encodeStatus(
                 request,
                 new StatusReporter(editor, evidence)
-                    .createStatus(request, nodes)
+                    .createStatus(request, nodes, confirmedEpoch)
                     .withAddedWarnings(warnings)));
   }
 }

@@ -9,6 +9,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
@@ -111,7 +112,7 @@ final class StatusReporter {
         comparisons.planComparisons(targetIds));
   }
 
-  StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes) {
+  StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes, long confirmedEpoch) {
     Set<Integer> viewIds = new LinkedHashSet<>(selectIds(editor.views, request.views()));
     Map<Integer, PinReasons> pins = viewIds.isEmpty() ? Map.of() : Pins.compute(editor, viewIds);
     Collection<Deployment> deployments =
@@ -125,7 +126,9 @@ final class StatusReporter {
         viewIds.stream()
             .map(id -> describeView(id, pins.getOrDefault(id, new PinReasons())))
             .toList(),
-        deployments.stream().map(this::describeDeployment).toList(),
+        deployments.stream()
+            .map(deployment -> describeDeployment(deployment, confirmedEpoch))
+            .toList(),
         nodes,
         listWarnings(nodes),
         usage.sumReads());
@@ -302,7 +305,8 @@ final class StatusReporter {
     return refusals;
   }
 
-  private StatusReply.Deployment describeDeployment(Deployment deployment) {
+  private StatusReply.Deployment describeDeployment(Deployment deployment, long confirmedEpoch) {
+    PromotionWatch watch = deployment.watch();
     String name = deployment.name();
     List<StatusReply.AdmittedManifest> manifests = new ArrayList<>();
     for (Route route : deployment.routes()) {
@@ -337,7 +341,7 @@ final class StatusReporter {
         usage.getReadsByManifest(name),
         deployment.activeModel(),
         rollbackModel,
-        WatchStatus.fromWatch(deployment.watch()),
+        WatchStatus.fromWatch(watch == null ? null : watch.withConfirmedState(confirmedEpoch)),
         deployment.logFraction());
   }
 

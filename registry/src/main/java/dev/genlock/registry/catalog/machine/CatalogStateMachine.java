@@ -67,8 +67,8 @@ public final class CatalogStateMachine {
   }
 
   /** Returns the failures of store nodes that were recorded after {@code time}. */
-  public List<HistoryReply.Entry> listNodeFailures(Instant time) {
-    return host.getCatalogTables().auditLog().listNodeFailures(time);
+  public List<HistoryReply.Entry> listLivenessChanges(Instant time, long epoch) {
+    return host.getCatalogTables().auditLog().listLivenessChanges(time, epoch);
   }
 
   public List<HistoryReply.Entry> getAllHistory() {

@@ -57,7 +57,11 @@ public final class WatchManager {
       try {
         Messages.throwIfRefused(
             gates.checkPlan(RoutePlanner.createPlan(editor, createRollback(List.of(name), epoch))));
-        passed.put(name, watch.withRollbackOutcome(PromotionWatch.State.ROLLED_BACK, null));
+        passed.put(
+            name,
+            watch
+                .withRollbackOutcome(PromotionWatch.State.ROLLED_BACK, null)
+                .withRollbackEpoch(editor.image.getNextEpoch()));
       } catch (GenlockException refusal) {
         if (recordRefusal(editor, name, watch, refusal)) {
           refusedNames.add(name);

@@ -80,7 +80,9 @@ final class WatchPlanner {
             PromotionWatch.computeStoreDigest(editor.image.nodes.getAll().values(), NodeInfo::live),
             PromotionWatch.State.WATCHING,
             null,
-            null);
+            null,
+            false,
+            0);
   }
 
   /**

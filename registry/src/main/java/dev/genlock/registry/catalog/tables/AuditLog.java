@@ -84,10 +84,11 @@ public record AuditLog(
             null));
   }
 
-  public List<HistoryReply.Entry> listNodeFailures(Instant time) {
+  /** Returns the failures and returns of store nodes that follow {@code time} or {@code epoch}. */
+  public List<HistoryReply.Entry> listLivenessChanges(Instant time, long epoch) {
     return entries.descendingMap().values().stream()
-        .takeWhile(entry -> entry.time().isAfter(time))
-        .filter(entry -> entry.action().equals(NODE_FAILED))
+        .takeWhile(entry -> entry.time().isAfter(time) || entry.epoch() > epoch)
+        .filter(entry -> LIVENESS_ACTIONS.contains(entry.action()))
         .toList();
   }
 
