@@ -98,6 +98,12 @@ MUTATIONS = [
         "ActiveModelTest",
     ),
     Mutation(
+        "rollout-without-precondition",
+        [("RolloutPrecondition", "!(request instanceof AdminRequest.RevokeManifest)", "false")],
+        "simulator",
+        "WaitingPromotionTest",
+    ),
+    Mutation(
         "successor-on-another-disk",
         [("NodeDirectory", "&& previous.diskId().equals(request.diskId())", "")],
         "registry",

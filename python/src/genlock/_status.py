@@ -40,7 +40,7 @@ class Watch:
             reply["epoch"],
             datetime.fromisoformat(reply["until"]),
             reply["max_missing_fraction"],
-            reply["state"],
+            "INCONCLUSIVE" if reply.get("inconclusive") else reply["state"],
             reply["finding"],
             reply["refusal"],
         )

@@ -230,6 +230,7 @@ final class ClientEngine
   @Override
   public void onSubscribed() {
     routes.resolveAll();
+    reads.completer.reporter.handleSubscription();
     List<CompletableFuture<Void>> waiters = new ArrayList<>(connectionWaiters);
     connectionWaiters.clear();
     waiters.forEach(waiter -> waiter.complete(null));

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.client.ActiveModel;
 import dev.genlock.client.FeatureReader;
+import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.admin.WatchStatus;
+import dev.genlock.registry.state.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The deployment eta moves from counts@1 to a manifest with a watch. Even keys have a null count.
@@ -202,11 +203,12 @@ class PromotionWatchTest extends SourceClusterFixture {
   void watchThatLostCountsInARestartOfTheWholeClusterDoesNotPass() {
     promoteWithWatch(bad, 30, 0.4);
     readKeys(bad, 100);
-    runForMillis(3000);
+    // The client no longer repeats its report.
+    runForMillis(10_000);
     cluster.listServers().forEach(server -> server.crash(false, 0));
-    runForMillis(15_000);
+    runForMillis(25_000);
 
-    assertThat(readPresentKeyAndAwaitVerdict().state())
+    assertThat(readPresentKeyAndAwaitVerdict().resolveState())
         .isEqualTo(PromotionWatch.State.INCONCLUSIVE);
     assertThat(getStatus().activeManifest()).isEqualTo(bad.id());
   }
@@ -258,14 +260,14 @@ class PromotionWatchTest extends SourceClusterFixture {
     failStoreIf.accept("afterElection");
 
     if (expected == PromotionWatch.State.INCONCLUSIVE) {
-      assertThat(readPresentKeyAndAwaitVerdict().state()).isEqualTo(PromotionWatch.State.WATCHING);
+      assertThat(readPresentKeyAndAwaitVerdict().resolveState())
+          .isEqualTo(PromotionWatch.State.WATCHING);
     }
-    assertThat(readPresentKeyAndAwaitVerdict().state()).isEqualTo(expected);
+    assertThat(readPresentKeyAndAwaitVerdict().resolveState()).isEqualTo(expected);
   }
 
   @Test
-  @ExpectedToFail(value = "store-crash-loses-watch-counts", withExceptions = AssertionError.class)
-  void watchThatLostCountsInAStoreCrashDoesNotPass() {
+  void countsThatOnlyACrashedStoreHadAreReportedAgain() {
     promoteWithWatch(bad, 30, 0.4);
     readKeys(bad, 100);
     // The client reports after 1 s, and the store nodes crash before the leader's next poll.
@@ -273,11 +275,11 @@ class PromotionWatchTest extends SourceClusterFixture {
     cluster.storeServers.forEach(store -> store.crash(false, 0));
     runForMillis(15_000);
 
-    assertThat(readPresentKeyAndAwaitVerdict().state()).isNotEqualTo(PromotionWatch.State.PASSED);
+    assertThat(readPresentKeyAndAwaitVerdict().finding()).startsWith("50 of 101 values");
+    assertRolledBack();
   }
 
   @Test
-  @ExpectedToFail(value = "store-changes-prolong-a-watch", withExceptions = AssertionError.class)
   void watchEndsAlthoughOneStoreNodeKeepsRestarting() {
     promoteWithWatch(bad, 20, 0.6);
     cluster.listServers().forEach(server -> server.crash(false, 0));
@@ -290,7 +292,6 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "store-outage-consumes-a-watch", withExceptions = AssertionError.class)
   void watchThatAnOutageOfOnlyTheStoreNodesOutlastsRunsAgain() {
     promoteWithWatch(bad, 10, 0.4);
     cluster.storeServers.forEach(store -> store.crash(false, 40_000_000_000L));
@@ -298,6 +299,68 @@ class PromotionWatchTest extends SourceClusterFixture {
     readKeys(bad, 100);
     runForMillis(20_000);
 
+    assertRolledBack();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1010, 1600, 2200, 4000})
+  void eachReadCountsOnceAlthoughTheClientsStoreNodeFails(int delayMillis) {
+    promoteWithWatch(bad, 10, 0.6);
+    readKeys(bad, 100);
+    runForMillis(delayMillis);
+    String metadataHost = client.findHomeAddress().host();
+    cluster.storeServers.stream()
+        .filter(store -> store.getHost().getName().equals(metadataHost))
+        .forEach(store -> store.getHost().findProcess().pause(3_000_000_000L));
+    runForMillis(20_000);
+
+    assertThat(getState()).isEqualTo(PromotionWatch.State.PASSED);
+    assertThat(getStatus().watch().finding()).startsWith("50 of 100 values");
+  }
+
+  @Test
+  void watchThatTwoOutagesOutlastIsInconclusiveAlsoForOlderClients() {
+    promoteWithWatch(bad, 10, 0.4);
+    for (int outage = 0; outage < 2; outage++) {
+      cluster.storeServers.forEach(store -> store.crash(false, 12_000_000_000L));
+      runForMillis(19_000);
+    }
+    runForMillis(10_000);
+
+    assertThat(getState()).isEqualTo(PromotionWatch.State.INCONCLUSIVE);
+    assertThat(getStatus().watch().state()).isEqualTo(PromotionWatch.State.UNREAD);
+  }
+
+  @Test
+  void watchWithoutADurationOrDigestRunsAgainAndEnds() {
+    promoteWithWatch(bad, 5, 0.4);
+    cluster.submitCommand(
+        new Command.ChangeCatalog(
+            (_, editor, _) -> {
+              Deployment deployment = editor.deployments.find("eta");
+              editor.deployments.put(
+                  deployment.withWatch(
+                      deployment.watch().with().durationMicros(0).storeDigest(0).build()));
+              return new byte[0];
+            }));
+    runForMillis(30_000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.WATCHING);
+
+    runForMillis(40_000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.INCONCLUSIVE);
+  }
+
+  @Test
+  void rollbackThatIsRefusedRightAfterAnOutageIsTriedAgain() {
+    promoteWithWatch(bad, 5, 0.3);
+    callAdmin(new AdminRequest.StopView("totals", 1, true));
+    cluster.registryServers.forEach(server -> server.crash(false, 15_000_000_000L));
+    readKeys(bad, 1000);
+    runForMillis(30_000);
+    assertThat(getState()).isEqualTo(PromotionWatch.State.ROLLING_BACK);
+
+    callAdmin(new AdminRequest.BackfillView("totals", 1, false));
+    runForMillis(10_000);
     assertRolledBack();
   }
 
@@ -467,7 +530,7 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   private PromotionWatch.State getState() {
-    return getStatus().watch().state();
+    return getStatus().watch().resolveState();
   }
 
   private void assertRolledBack() {

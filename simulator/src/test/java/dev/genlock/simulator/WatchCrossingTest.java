@@ -122,6 +122,18 @@ class WatchCrossingTest {
     }
 
     @Test
+    void rollbackDoesNotWaitForTheTargetOfAnotherDeployment() {
+      promoteFeature(this, "orders_view@1:*", "other");
+      readKeys(this, "other", promoteSecondGeneration("eta", "other"));
+      runForMillis(4000);
+
+      assertThat(cluster.getImage().deployments().get("other").watch().state())
+          .isEqualTo(PromotionWatch.State.ROLLED_BACK);
+      assertThat(cluster.getImage().deployments().get("eta").watch().state())
+          .isEqualTo(PromotionWatch.State.ROLLING_BACK);
+    }
+
+    @Test
     void manualAndAutomaticRollbackTogetherUndoOnePromotion() {
       promoteFeature(this, "orders_view@1:*", "eta");
       promoteSecondGeneration("eta");

@@ -148,7 +148,7 @@ public final class PromoteCommand extends RolloutCommand {
           "another command has ended the watch of deployment %s; see 'genlock history %1$s'"
               .formatted(deployment));
     } else if (outcome.state() == PromotionWatch.State.ROLLED_BACK
-        || outcome.state() == PromotionWatch.State.INCONCLUSIVE
+        || outcome.inconclusive()
         || outcome.state() == PromotionWatch.State.ROLLBACK_REFUSED) {
       throw new GenlockException(ErrorCode.CONFLICT, deployment + ": " + outcome.formatText());
     }

@@ -72,6 +72,11 @@ public final class ReadReporter {
     recorder.recordFailure();
   }
 
+  /** Repeats what the previous metadata node may have lost. */
+  public void handleSubscription() {
+    watches.repeatReports();
+  }
+
   /** Sends what is left. Completes when the store nodes have answered for the logged reads. */
   public CompletableFuture<Void> flushReports() {
     watches.sendReports();

@@ -9,6 +9,7 @@ import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.transport.Batches;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the missing values of the routes whose promotion is watched, and sends the counts to the
- * metadata node. A report that is lost is not repeated. Loop only.
+ * metadata node. That node may fail before the registry has collected them, so each new
+ * subscription gets the last reports again. Loop only.
  */
 final class WatchReporter {
+  /** Covers a poll of the registry's leader, and the time until a node's failure is noticed. */
+  private static final long REPEAT_WINDOW_NANOS = 6_000_000_000L;
+
+  private record SentReport(RouteKey key, MissingValueCounts counts, long sentNanos) {}
+
   /** The counters of one reader during one watch, whose end may move. */
   private record Counters(
       RouteKey key,
@@ -36,6 +43,12 @@ final class WatchReporter {
   /** What was taken from the counters, and has not found a metadata node yet. */
   private final Map<RouteKey, MissingValueCounts> unsentCounts = new LinkedHashMap<>();
 
+  private final ArrayDeque<SentReport> sentReports = new ArrayDeque<>();
+
+  /** Identifies the reports of the present subscription; 0 before the first of them. */
+  private long streamId;
+
+  private long sequence;
   private boolean isScheduled;
 
   WatchReporter(ClientContext context, Supplier<@Nullable NodeLink> linkFinder) {
@@ -73,6 +86,12 @@ final class WatchReporter {
     call.requestValueCounter = counters.requestViews;
   }
 
+  /** Repeats the recent reports at a new subscription, and starts another stream. */
+  void repeatReports() {
+    streamId = 0;
+    sendReports();
+  }
+
   /** Sends the counts since the last report, and forgets the readers that have none. */
   void sendReports() {
     countersByPlan.values().removeIf(counters -> !collectCounts(counters));
@@ -80,10 +99,23 @@ final class WatchReporter {
     if (link == null || link.getHealth(context.loop.getNanoTime()) == LinkHealth.UNUSABLE) {
       return;
     }
-    Queue<ClientRequest.RouteMissingValues> reports = new ArrayDeque<>();
+    long nowNanos = context.loop.getNanoTime();
+    List<SentReport> due = new ArrayList<>();
+    if (streamId == 0 && !(sentReports.isEmpty() && unsentCounts.isEmpty())) {
+      streamId = context.loop.getRandom().nextLong(1, Long.MAX_VALUE);
+      sentReports.forEach(
+          sent -> due.add(new SentReport(sent.key, sent.counts.toRepeat(), nowNanos)));
+      sentReports.clear();
+    }
+    sentReports.removeIf(sent -> nowNanos - sent.sentNanos > REPEAT_WINDOW_NANOS);
+    sequence = Math.max(sequence + 1, context.clock.getClusterTimeMicros());
     unsentCounts.forEach(
-        (key, counts) -> reports.add(new ClientRequest.RouteMissingValues(key, counts)));
+        (key, counts) ->
+            due.add(new SentReport(key, counts.toReport(streamId, sequence), nowNanos)));
     unsentCounts.clear();
+    sentReports.addAll(due);
+    Queue<ClientRequest.RouteMissingValues> reports = new ArrayDeque<>();
+    due.forEach(sent -> reports.add(new ClientRequest.RouteMissingValues(sent.key, sent.counts)));
     while (!reports.isEmpty()) {
       link.sendNotification(
           new ClientRequest.ReportMissingValues(
@@ -110,7 +142,7 @@ final class WatchReporter {
           () -> {
             isScheduled = false;
             sendReports();
-            if (!countersByPlan.isEmpty() || !unsentCounts.isEmpty()) {
+            if (!countersByPlan.isEmpty() || !unsentCounts.isEmpty() || !sentReports.isEmpty()) {
               scheduleReport();
             }
           });

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param epoch that of the promotion
- * @param endMicros {@code durationMicros} after the promotion, or after the outage that lost counts
+ * @param endMicros {@code durationMicros} after the promotion, unless it was extended
  * @param manifestIds the manifests whose reads count
  * @param storeDigest {@link #computeStoreDigest} at the promotion, or {@link #UNKNOWN_STORES}
  * @param finding the counts of the feature with the most missing values; null while WATCHING
@@ -42,6 +42,13 @@ public record PromotionWatch(
   /** The {@code storeDigest} of a watch whose counts were in the memory of another cluster. */
   public static final long UNKNOWN_STORES = 0;
 
+  /** Stands for the {@code durationMicros} of a watch of release 0.4.0, which stored none. */
+  private static final long DEFAULT_DURATION_MICROS = 60_000_000;
+
+  public PromotionWatch {
+    durationMicros = durationMicros == 0 ? DEFAULT_DURATION_MICROS : durationMicros;
+  }
+
   /** The names are part of the stored format and of the HTTP API. */
   public enum State {
     /** Clients count the values that they read. */
@@ -50,7 +57,9 @@ public record PromotionWatch(
     PASSED,
     /** No value was reported until the end. The promotion stays. */
     UNREAD,
-    /** Counts may have been lost, and the others do not exceed the limit. The promotion stays. */
+    /**
+     * Outages hid reads or lost counts, and the others are within the limit. The promotion stays.
+     */
     INCONCLUSIVE,
     /** A feature has exceeded the limit, and the rollback has not passed the gate yet. */
     ROLLING_BACK,
@@ -83,6 +92,15 @@ public record PromotionWatch(
   /** Returns whether the values that are read under {@code manifestId} are being counted. */
   public boolean countsManifest(String manifestId) {
     return state == State.WATCHING && manifestIds.contains(manifestId);
+  }
+
+  /** Returns the start of the last {@code durationMicros} of the watch. */
+  public long getStartMicros() {
+    return endMicros - durationMicros;
+  }
+
+  public PromotionWatch withExtension(long newEndMicros) {
+    return with().endMicros(newEndMicros).isExtended(true).build();
   }
 
   public PromotionWatch withVerdict(State newState, String newFinding) {

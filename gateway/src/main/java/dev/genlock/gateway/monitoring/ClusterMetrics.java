@@ -78,7 +78,7 @@ final class ClusterMetrics {
                 "deployment",
                 deployment.name(),
                 "state",
-                Objects.requireNonNull(deployment.watch()).state().name()),
+                Objects.requireNonNull(deployment.watch()).resolveState().name()),
         _ -> 1);
     addReadGauge("calls", StatusReply.Reads::callCount);
     addReadGauge("failures", StatusReply.Reads::failureCount);

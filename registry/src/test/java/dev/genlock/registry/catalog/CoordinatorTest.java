@@ -231,14 +231,15 @@ class CoordinatorTest extends CatalogFixture {
   }
 
   @Test
-  void promotionWhoseReplacedRouteChangedMeanwhileNeedsNewEvidence() {
+  void promotionDoesNotUndoARollbackThatOvertookIt() {
     host.holdCommits = true;
     PendingReply<RolloutReply> promotion =
         send(createPromotion("eta", manifests.get(0)), AdminOptions.DEFAULT);
     host.holdCommits = false;
     rollBack("eta");
     host.heldCommits.remove().run();
-    assertRefused(UNAVAILABLE, promotion::await).contains("prep@2");
+    assertRefused(CONFLICT, promotion::await).contains("while this command waited");
+    assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(1));
   }
 
   @Test

@@ -7,7 +7,6 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Route;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.registry.catalog.rollout.RoutePlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.host.WorkQueue;
 import java.util.ArrayList;
@@ -52,24 +51,28 @@ final class CellPreparation {
     return routesByName;
   }
 
-  /** Fails with UNAVAILABLE at the request's timeout. A rollback or revocation never waits. */
-  CompletableFuture<?> awaitSources(AdminRequest.Rollout request, RequestContext context) {
+  /** Fails with UNAVAILABLE at {@code deadlineNanos}. A rollback or revocation never waits. */
+  CompletableFuture<?> awaitSources(
+      AdminRequest.Rollout request,
+      RequestContext context,
+      RolloutPrecondition precondition,
+      long deadlineNanos) {
     if (leader.host.getImage().cells().isEmpty()
         || context.options.dryRun()
         || request instanceof AdminRequest.Rollback
         || request instanceof AdminRequest.RevokeManifest) {
       return CompletableFuture.completedFuture(true);
     }
-    long deadlineNanos = getNanoTime() + context.options.resolveTimeout().toNanos();
+
     return context
-        .runOnCurrentState(WorkQueue.ROLLOUTS, editor -> planDeployments(editor, request))
-        .thenCompose(deployments -> pollCells(deployments, context, deadlineNanos));
+        .runOnCurrentState(WorkQueue.ROLLOUTS, editor -> planDeployments(editor, precondition))
+        .thenCompose(deployments -> pollCells(deployments, context, precondition, deadlineNanos));
   }
 
   private static List<Deployment> planDeployments(
-      CatalogEditor editor, AdminRequest.Rollout request) {
+      CatalogEditor editor, RolloutPrecondition precondition) {
     try {
-      return RoutePlanner.createPlan(editor, request).getDeployments();
+      return precondition.createPlan(editor).getDeployments();
     } catch (GenlockException _) {
       // The state machine refuses it too, unless its idempotency key has a reply already.
       return List.of();
@@ -77,7 +80,11 @@ final class CellPreparation {
   }
 
   private CompletableFuture<Boolean> pollCells(
-      List<Deployment> deployments, RequestContext context, long deadlineNanos) {
+      List<Deployment> deployments,
+      RequestContext context,
+      RolloutPrecondition precondition,
+      long deadlineNanos) {
+    precondition.checkState(leader.createEditor());
     ClusterImage image = leader.host.getImage();
     Map<String, List<Cell>> cellsByName = new HashMap<>();
     for (Cell cell : image.cells().values()) {
@@ -101,7 +108,7 @@ final class CellPreparation {
         .services
         .monitor
         .awaitDelay(POLL_INTERVAL_NANOS)
-        .thenCompose(_ -> pollCells(waiting, context, deadlineNanos));
+        .thenCompose(_ -> pollCells(waiting, context, precondition, deadlineNanos));
   }
 
   private static boolean isServed(

@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.generation.SourceManager;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +36,11 @@ final class ComparisonWait {
   private List<NodeStatus.Source> reports = List.of();
   private long intervalNanos = FIRST_INTERVAL_NANOS;
 
-  private ComparisonWait(RequestContext context, Function<CatalogEditor, Round> planRound) {
+  private ComparisonWait(
+      RequestContext context, Function<CatalogEditor, Round> planRound, long deadlineNanos) {
     this.context = context;
     this.planRound = planRound;
-    deadlineNanos = getNanoTime() + context.options.resolveTimeout().toNanos();
+    this.deadlineNanos = deadlineNanos;
   }
 
   /**
@@ -52,16 +51,17 @@ final class ComparisonWait {
       RequestContext context,
       Function<CatalogEditor, Round> planRound,
       Function<Evidence, CompletableFuture<byte[]>> finish) {
-    Supplier<CompletableFuture<byte[]>> task =
-        () -> {
-          ComparisonWait wait = new ComparisonWait(context, planRound);
-          wait.runRound(0);
-          return wait.result.thenCompose(finish);
-        };
-    return context.options.idempotencyKey() == null
-        ? task.get()
-        : context.services.repeatedRequests.joinOrStart(
-            new AdminEnvelope(context.request, context.options), task);
+    return context.shareAttempts(
+        () ->
+            awaitEvidence(context, planRound, context.computeDeadlineNanos()).thenCompose(finish));
+  }
+
+  /** Yields the last evidence of a wait that ends at {@code deadlineNanos} at the latest. */
+  static CompletableFuture<Evidence> awaitEvidence(
+      RequestContext context, Function<CatalogEditor, Round> planRound, long deadlineNanos) {
+    ComparisonWait wait = new ComparisonWait(context, planRound, deadlineNanos);
+    wait.runRound(0);
+    return wait.result;
   }
 
   private void runRound(long delayNanos) {

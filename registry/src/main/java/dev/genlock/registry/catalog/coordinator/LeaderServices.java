@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.protocol.admin.AdminEnvelope;
+import java.util.HashMap;
 import java.util.Map;
 
 /** The state and background work of one term of leadership, which the request handlers share. */
@@ -21,6 +22,9 @@ final class LeaderServices {
 
   /** A client repeats a slow request under the same key. */
   final SharedTasks<AdminEnvelope> repeatedRequests = new SharedTasks<>();
+
+  /** Those of the rollouts whose last attempt has left the outcome open, by idempotency key. */
+  final Map<String, RolloutPrecondition> openRollouts = new HashMap<>();
 
   /** By manifest id and epoch, on which the generation numbers depend. */
   final SharedTasks<Map.Entry<String, Long>> manifestEncodings = new SharedTasks<>();

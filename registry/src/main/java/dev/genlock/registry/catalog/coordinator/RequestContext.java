@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
@@ -31,6 +32,18 @@ final class RequestContext {
 
   RequestContext withOptions(AdminOptions newOptions) {
     return new RequestContext(request, newOptions, services);
+  }
+
+  /** Returns the end of the request's timeout, counted from now. */
+  long computeDeadlineNanos() {
+    return leader.getNanoTime() + options.resolveTimeout().toNanos();
+  }
+
+  /** Runs {@code task}, unless an earlier attempt of this request under its key still does. */
+  CompletableFuture<byte[]> shareAttempts(Supplier<CompletableFuture<byte[]>> task) {
+    return options.idempotencyKey() == null
+        ? task.get()
+        : services.repeatedRequests.joinOrStart(new AdminEnvelope(request, options), task);
   }
 
   /** Yields the reply of the handler's execution, if its estimated growth fits. */

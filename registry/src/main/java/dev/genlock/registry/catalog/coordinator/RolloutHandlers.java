@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminCodec;
@@ -10,11 +9,8 @@ import dev.genlock.registry.catalog.rollout.ComparisonPlanner;
 import dev.genlock.registry.catalog.rollout.Gates;
 import dev.genlock.registry.catalog.rollout.RolloutManager;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
-import dev.genlock.registry.catalog.rollout.RoutePlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
-import dev.genlock.registry.catalog.state.RouteHistory;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +18,9 @@ import java.util.function.Consumer;
 
 /** The requests that change the routes of deployments. */
 final class RolloutHandlers {
+  /** Covers the pause between a client's attempts. */
+  private static final long PRECONDITION_RETENTION_NANOS = 10_000_000_000L;
+
   private RolloutHandlers() {}
 
   static List<RequestHandler<?>> createHandlers() {
@@ -54,47 +53,71 @@ final class RolloutHandlers {
       Class<R> type) {
     return RequestHandler.forChange(type)
         .setPreparation(
-            (request, context) ->
-                context
-                    .services
-                    .cells
-                    .awaitSources(request, context)
-                    .thenCompose(_ -> prepareRollout(request, context)))
+            (request, context) -> context.shareAttempts(() -> startRollout(request, context)))
         .setExecution(
             (request, command) ->
                 RolloutManager.executeRollout(command.editor, request, command.evidence));
   }
 
-  private static CompletableFuture<byte[]> prepareRollout(
+  /** An attempt that follows a retryable failure keeps the precondition of the first. */
+  private static CompletableFuture<byte[]> startRollout(
       AdminRequest.Rollout request, RequestContext context) {
-    Map<String, RouteHistory> histories = new LinkedHashMap<>();
-    return ComparisonWait.run(
-        context,
-        editor -> planRound(editor, request, histories),
-        evidence ->
-            commitRollout(request, context, histories, evidence.withRoutes(List.of()))
-                .thenApply(reply -> AdminCodec.decodeReply(request, reply))
-                .thenApply(new RouteUsage(evidence)::addProcessCounts)
-                .thenApply(AdminCodec::encodeChangeReply));
+    Map<String, RolloutPrecondition> openRollouts = context.services.openRollouts;
+    String key = context.options.dryRun() ? null : context.options.idempotencyKey();
+    RolloutPrecondition earlier = key == null ? null : openRollouts.remove(key);
+    RolloutPrecondition precondition =
+        new RolloutPrecondition(
+            request, earlier == null ? context.leader.createEditor() : earlier.getArrivalState());
+    return prepareRollout(request, context, precondition)
+        .whenComplete(
+            (_, failure) -> {
+              if (key != null
+                  && failure != null
+                  && LeaderContext.getCause(failure) instanceof GenlockException refusal
+                  && refusal.getCode().isRetryable()) {
+                openRollouts.put(key, precondition);
+                context
+                    .leader
+                    .host
+                    .getLoop()
+                    .schedule(
+                        PRECONDITION_RETENTION_NANOS, () -> openRollouts.remove(key, precondition));
+              }
+            });
   }
 
-  /**
-   * Commits {@code request}. A rollback is refused if the route histories no longer equal {@code
-   * histories}: after a concurrent automatic rollback it would undo a second promotion.
-   */
+  private static CompletableFuture<byte[]> prepareRollout(
+      AdminRequest.Rollout request, RequestContext context, RolloutPrecondition precondition) {
+    long deadlineNanos = context.computeDeadlineNanos();
+    return context
+        .services
+        .cells
+        .awaitSources(request, context, precondition, deadlineNanos)
+        .thenCompose(
+            _ ->
+                ComparisonWait.awaitEvidence(
+                    context, editor -> planRound(editor, request, precondition), deadlineNanos))
+        .thenCompose(
+            evidence ->
+                commitRollout(request, context, precondition, evidence.withRoutes(List.of()))
+                    .thenApply(reply -> AdminCodec.decodeReply(request, reply))
+                    .thenApply(new RouteUsage(evidence)::addProcessCounts)
+                    .thenApply(AdminCodec::encodeChangeReply));
+  }
+
   private static CompletableFuture<byte[]> commitRollout(
       AdminRequest.Rollout request,
       RequestContext context,
-      Map<String, RouteHistory> histories,
+      RolloutPrecondition precondition,
       Evidence evidence) {
-    return request instanceof AdminRequest.Rollback
-        ? context.commitAction(
-            command -> {
-              checkHistories(command.editor, histories);
-              return context.handler.execute(request, command);
-            },
-            evidence)
-        : context.commit(evidence);
+    return context.admitEstimatedGrowth(
+        () ->
+            context.commitAction(
+                command -> {
+                  precondition.checkState(command.editor);
+                  return context.handler.execute(request, command);
+                },
+                evidence));
   }
 
   private static CompletableFuture<byte[]> previewRollout(
@@ -119,12 +142,13 @@ final class RolloutHandlers {
       AdminRequest.Rollout request,
       RequestContext context,
       Consumer<CatalogEditor> registerManifests) {
-    Map<String, RouteHistory> histories = new LinkedHashMap<>();
+    RolloutPrecondition precondition =
+        new RolloutPrecondition(request, context.leader.createEditor());
     return ComparisonWait.run(
         context,
         editor -> {
           registerManifests.accept(editor);
-          return planRound(editor, request, histories);
+          return planRound(editor, request, precondition);
         },
         evidence ->
             context
@@ -140,19 +164,12 @@ final class RolloutHandlers {
                 .thenApply(AdminCodec::encodeReply));
   }
 
-  /**
-   * Plans the next survey, and adds to {@code histories} those of the concerned deployments. If one
-   * has changed since an earlier round, a rollback would undo another step than its caller meant.
-   */
+  /** Plans the next survey, or throws if {@code precondition} no longer holds. */
   static ComparisonWait.Round planRound(
-      CatalogEditor editor, AdminRequest.Rollout request, Map<String, RouteHistory> histories) {
-    checkHistories(editor, histories);
+      CatalogEditor editor, AdminRequest.Rollout request, RolloutPrecondition precondition) {
+    precondition.checkState(editor);
     try {
-      RoutePlan plan = RoutePlanner.createPlan(editor, request);
-      plan.getDeployments()
-          .forEach(
-              deployment ->
-                  histories.put(deployment.name(), editor.getRouteHistory(deployment.name())));
+      RoutePlan plan = precondition.createPlan(editor);
       return new ComparisonWait.Round(
           new ShardStatusQuery.Scope(
               plan.getNeededSourceIds(),
@@ -169,17 +186,5 @@ final class RolloutHandlers {
           new ShardStatusQuery.Scope(List.of(), List.of(), false, true, List.of(), null),
           (_, _) -> List.of());
     }
-  }
-
-  private static void checkHistories(CatalogEditor editor, Map<String, RouteHistory> histories) {
-    histories.forEach(
-        (name, history) -> {
-          if (!history.equals(editor.getRouteHistory(name))) {
-            throw new GenlockException(
-                ErrorCode.CONFLICT,
-                "deployment %s was promoted or rolled back while this command waited; see 'genlock history %1$s'"
-                    .formatted(name));
-          }
-        });
   }
 }

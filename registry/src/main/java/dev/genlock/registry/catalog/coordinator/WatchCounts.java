@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -23,7 +24,12 @@ import java.util.stream.Collectors;
 final class WatchCounts {
   private record Origin(String nodeId, long incarnation, RouteKey route) {}
 
+  private record ReportId(RouteKey route, Map<Long, Long> sequences) {}
+
   private final Map<Origin, MissingValueCounts> countsByOrigin = new HashMap<>();
+
+  /** The reports that clients have repeated at another node, until their originals are found. */
+  private final Map<ReportId, MissingValueCounts> repeats = new HashMap<>();
 
   /** The cluster at the start of this term. */
   private final long initialEpoch;
@@ -56,10 +62,13 @@ final class WatchCounts {
       reportedNodeIds.add(node.id());
     }
     for (NodeStatus.RouteUse use : uses) {
-      countsByOrigin.put(
-          new Origin(
-              node.id(), node.incarnation(), new RouteKey(use.deployment(), use.manifestId())),
-          Objects.requireNonNull(use.missingValues()));
+      RouteKey route = new RouteKey(use.deployment(), use.manifestId());
+      MissingValueCounts counts = Objects.requireNonNull(use.missingValues());
+      if (counts.isRepeat()) {
+        repeats.put(new ReportId(route, counts.getSequences()), counts);
+      } else {
+        countsByOrigin.put(new Origin(node.id(), node.incarnation(), route), counts);
+      }
     }
   }
 
@@ -72,18 +81,26 @@ final class WatchCounts {
                     Map.entry(
                         deployment.name(), Objects.requireNonNull(deployment.watch()).epoch()))
             .collect(Collectors.toSet());
+    BiPredicate<RouteKey, MissingValueCounts> hasEnded =
+        (route, counts) -> !watches.contains(Map.entry(route.deployment(), counts.watchEpoch()));
     countsByOrigin
         .entrySet()
-        .removeIf(
-            entry ->
-                !watches.contains(
-                    Map.entry(entry.getKey().route.deployment(), entry.getValue().watchEpoch())));
+        .removeIf(entry -> hasEnded.test(entry.getKey().route, entry.getValue()));
+    repeats.entrySet().removeIf(entry -> hasEnded.test(entry.getKey().route, entry.getValue()));
   }
 
   Map<RouteKey, MissingValueCounts> computeTotals() {
     Map<RouteKey, MissingValueCounts> totals = new HashMap<>();
     countsByOrigin.forEach(
         (origin, counts) -> totals.merge(origin.route, counts, MissingValueCounts::add));
+    repeats
+        .entrySet()
+        .removeIf(
+            repeat -> {
+              MissingValueCounts total = totals.get(repeat.getKey().route);
+              return total != null && total.includesReport(repeat.getValue());
+            });
+    repeats.forEach((id, counts) -> totals.merge(id.route, counts, MissingValueCounts::add));
     return totals;
   }
 }

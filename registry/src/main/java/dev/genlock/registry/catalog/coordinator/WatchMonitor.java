@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.PromotionWatch;
@@ -7,51 +8,54 @@ import dev.genlock.protocol.control.MissingValueCounts;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.catalog.machine.Operation;
-import dev.genlock.registry.catalog.rollout.KeyGate;
 import dev.genlock.registry.catalog.rollout.WatchEvaluator;
 import dev.genlock.registry.catalog.rollout.WatchManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Drives the watches of promotions. A new leader finds each watch's state in the image, and the
- * counts on the store nodes. It misses those of store processes that have ended. Such a watch
- * cannot pass, and runs for its whole duration again from the last start or failure of a store
- * node, so that an outage cannot use up its time.
+ * counts on the store nodes. It misses those of store processes that have ended, and such a watch
+ * cannot pass. A watch ends only while its routes can be read, and makes up once for the time that
+ * an outage has taken.
  */
 final class WatchMonitor {
   private static final long POLL_INTERVAL_NANOS = MissingValueCounts.REPORT_INTERVAL_NANOS;
 
-  /** The time after a watch's end in which the last reports arrive. */
+  /** The time in which reports arrive, after a watch's end or after a store node's failure. */
   private static final long REPORT_DELAY_MICROS = 2 * POLL_INTERVAL_NANOS / 1000;
 
-  /** Each attempt of a rollback surveys the shards. */
-  private static final long RETRY_DELAY_NANOS = 2_000_000_000L;
-
-  private final LeaderServices services;
   private final LeaderContext leader;
   private final WatchCounts counts;
+  private final WatchOutages outages;
+  private final WatchRollbacks rollbacks;
 
-  /** The deployments with a running attempt, each with the epoch of its watch. */
-  private final Set<Map.Entry<String, Long>> runningRollbacks = new HashSet<>();
-
-  /** The store processes at the last poll, and the time of the first poll that saw them. */
-  private long storeDigest = PromotionWatch.UNKNOWN_STORES;
-
-  private long storeChangeMicros;
+  /**
+   * What a poll shows of one watch, apart from its counts.
+   *
+   * @param isFinal whether the watch has run its time, and all of its reports have arrived
+   * @param outageMicros see {@link WatchOutages#getOutageMicros}
+   * @param lossMicros when counts may last have been lost, or 0 if none were
+   * @param takeoverMicros see {@link WatchOutages#getTakeoverMicros}
+   */
+  private record Observation(
+      Deployment deployment,
+      boolean isFinal,
+      long outageMicros,
+      long lossMicros,
+      long takeoverMicros) {}
 
   WatchMonitor(LeaderServices services) {
-    this.services = services;
     leader = services.leader;
     counts = new WatchCounts(leader.host.getImage());
+    outages = new WatchOutages(leader);
+    rollbacks = new WatchRollbacks(services, outages);
   }
 
   /** Polls until the term ends. */
@@ -67,7 +71,8 @@ final class WatchMonitor {
     }
     var _ =
         evaluateWatches()
-            .thenRun(this::startRollbacks)
+            .thenRun(
+                () -> rollbacks.startAttempts(listDeployments(PromotionWatch.State.ROLLING_BACK)))
             .whenComplete(
                 (_, failure) -> {
                   LeaderContext.logDefect("cannot advance the watches of promotions", failure);
@@ -82,16 +87,11 @@ final class WatchMonitor {
       return CompletableFuture.completedFuture(null);
     }
     CatalogEditor editor = leader.createEditor();
-    long digest =
-        PromotionWatch.computeStoreDigest(leader.host.getImage().nodes().values(), NodeInfo::live);
-    if (digest != storeDigest) {
-      storeDigest = digest;
-      storeChangeMicros = editor.nowMicros;
-    }
-    return collectCounts()
+    ClusterImage image = leader.host.getImage();
+    return collectCounts(image)
+        .thenApply(answeredIds -> observeWatches(deployments, editor.nowMicros, image, answeredIds))
         .thenCompose(
-            isComplete ->
-                leader.runInBackground(() -> listChanges(editor, deployments, isComplete)))
+            observations -> leader.runInBackground(() -> listChanges(editor, observations)))
         .thenCompose(
             changes ->
                 changes.isEmpty()
@@ -104,32 +104,74 @@ final class WatchMonitor {
                         ""));
   }
 
-  /** {@code editor} is from before the store nodes were asked. */
-  private List<WatchEvaluator.Change> listChanges(
-      CatalogEditor editor, List<Deployment> deployments, boolean isComplete) {
-    Map<RouteKey, MissingValueCounts> totals = counts.computeTotals();
-    List<WatchEvaluator.Change> changes = new ArrayList<>();
+  /** {@code pollMicros} and {@code image} are from before the store nodes were asked. */
+  private List<Observation> observeWatches(
+      List<Deployment> deployments, long pollMicros, ClusterImage image, Set<String> answeredIds) {
+    outages.recordPoll(pollMicros, image, answeredIds);
+    // A failed node may go on serving until its failure is confirmed.
+    boolean isComplete =
+        !outages.hasStoreChangedAfter(pollMicros - REPORT_DELAY_MICROS)
+            && image.nodes().values().stream()
+                .filter(node -> !answeredIds.contains(node.id()))
+                .allMatch(node -> !node.live() && leader.host.getConfirmedEpoch() >= image.epoch());
+    List<Observation> observations = new ArrayList<>();
     for (Deployment deployment : deployments) {
       PromotionWatch watch = Objects.requireNonNull(deployment.watch());
-      boolean isFinal = isComplete && editor.nowMicros >= watch.endMicros() + REPORT_DELAY_MICROS;
+      long outageMicros = outages.getOutageMicros(deployment);
+      observations.add(
+          new Observation(
+              deployment,
+              isComplete
+                  && outageMicros < pollMicros
+                  && pollMicros >= watch.endMicros() + REPORT_DELAY_MICROS,
+              outageMicros,
+              counts.mayLackCounts(watch) ? outages.getStoreChangeMicros() : 0,
+              outages.getTakeoverMicros(watch)));
+    }
+    return observations;
+  }
+
+  private List<WatchEvaluator.Change> listChanges(
+      CatalogEditor editor, List<Observation> observations) {
+    Map<RouteKey, MissingValueCounts> totals = counts.computeTotals();
+    List<WatchEvaluator.Change> changes = new ArrayList<>();
+    for (Observation observation : observations) {
       WatchEvaluator.Verdict verdict =
-          WatchEvaluator.evaluateWatch(editor, deployment, totals, isFinal);
-      boolean mayLackCounts = counts.mayLackCounts(watch);
-      boolean isExceeded = verdict != null && verdict.state() == PromotionWatch.State.ROLLING_BACK;
-      long endMicros = storeChangeMicros + watch.durationMicros();
-      if (isComplete && mayLackCounts && !isExceeded && endMicros > watch.endMicros()) {
-        changes.add(new WatchEvaluator.Extension(deployment.name(), watch.epoch(), endMicros));
-      } else if (verdict != null) {
-        changes.add(mayLackCounts ? verdict.allowForLostCounts() : verdict);
+          WatchEvaluator.evaluateWatch(editor, observation.deployment, totals, observation.isFinal);
+      if (verdict != null) {
+        changes.add(allowForOutages(verdict, observation, editor.nowMicros));
       }
     }
     return changes;
   }
 
-  /** Updates {@link #counts}, and yields whether all live store nodes answered. */
-  private CompletableFuture<Boolean> collectCounts() {
+  private static WatchEvaluator.Change allowForOutages(
+      WatchEvaluator.Verdict verdict, Observation observation, long nowMicros) {
+    PromotionWatch watch = Objects.requireNonNull(observation.deployment.watch());
+    // Only an earlier leader could have seen whether the silence was an outage.
+    long takeoverMicros =
+        verdict.state() == PromotionWatch.State.UNREAD ? observation.takeoverMicros : 0;
+    long lostMicros =
+        Math.max(Math.max(observation.outageMicros, observation.lossMicros), takeoverMicros)
+            - watch.getStartMicros();
+    if (verdict.state() != PromotionWatch.State.ROLLING_BACK
+        && !watch.isExtended()
+        && lostMicros > 0) {
+      return new WatchEvaluator.Extension(
+          verdict.deployment(),
+          verdict.epoch(),
+          nowMicros + Math.min(lostMicros, watch.durationMicros()));
+    }
+    return observation.lossMicros > 0 || observation.outageMicros > watch.getStartMicros()
+        ? verdict.allowForLostCounts()
+        : verdict;
+  }
+
+  /** Updates {@link #counts}, and yields the nodes whose process of {@code image} has answered. */
+  private CompletableFuture<Set<String>> collectCounts(ClusterImage image) {
+    Set<String> answeredIds = new HashSet<>();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();
-    for (NodeInfo node : leader.host.getImage().nodes().values()) {
+    for (NodeInfo node : image.nodes().values()) {
       CompletableFuture<Boolean> reply = new CompletableFuture<>();
       replies.add(reply);
       leader.host.requestStatus(
@@ -138,80 +180,15 @@ final class WatchMonitor {
           status -> {
             // After a restart meanwhile, it is unknown which process has answered.
             NodeInfo current = leader.host.getImage().nodes().get(node.id());
-            boolean isSameProcess = current != null && current.incarnation() == node.incarnation();
-            if (status != null && isSameProcess) {
+            if (status != null && current != null && current.incarnation() == node.incarnation()) {
               counts.putCounts(node, status.routes());
+              answeredIds.add(node.id());
             }
-            leader.resume(reply, isSameProcess && (status != null || !node.live()));
+            leader.resume(reply, true);
           });
     }
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> replies.stream().allMatch(CompletableFuture::join));
-  }
-
-  /** The deployments of one promotion share a survey and an epoch. */
-  private void startRollbacks() {
-    Map<Long, List<String>> namesByEpoch = new TreeMap<>();
-    for (Deployment deployment : listDeployments(PromotionWatch.State.ROLLING_BACK)) {
-      long epoch = Objects.requireNonNull(deployment.watch()).epoch();
-      if (runningRollbacks.add(Map.entry(deployment.name(), epoch))) {
-        namesByEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(deployment.name());
-      }
-    }
-    namesByEpoch.forEach(this::startRollback);
-  }
-
-  private void startRollback(long epoch, List<String> names) {
-    RequestContext context =
-        new RequestContext(
-            WatchManager.createRollback(names, epoch), LeaderContext.INTERNAL, services);
-    Operation rollback =
-        Operation.fromEdit(
-            command ->
-                WatchManager.rollBackDeployments(command.editor, names, epoch, command.evidence));
-    var _ =
-        ComparisonWait.run(
-                context,
-                editor -> planRound(editor, names, epoch),
-                evidence -> context.commitAction(rollback.action(), evidence.withRoutes(List.of())))
-            .whenComplete(
-                (_, failure) -> {
-                  LeaderContext.logDefect("cannot advance the watches of promotions", failure);
-                  leader
-                      .host
-                      .getLoop()
-                      .schedule(
-                          RETRY_DELAY_NANOS,
-                          () ->
-                              names.forEach(
-                                  name -> runningRollbacks.remove(Map.entry(name, epoch))));
-                });
-  }
-
-  /** Leaves out the deployments that a caller has promoted or rolled back meanwhile. */
-  private static ComparisonWait.Round planRound(
-      CatalogEditor editor, List<String> names, long epoch) {
-    List<String> remainingNames =
-        names.stream()
-            .filter(
-                name ->
-                    WatchManager.findWatch(editor, name, epoch, PromotionWatch.State.ROLLING_BACK)
-                        != null)
-            .toList();
-    ComparisonWait.Round round =
-        RolloutHandlers.planRound(
-            editor, WatchManager.createRollback(remainingNames, epoch), new HashMap<>());
-    // One deployment's final refusal must not end the wait of another, whose target is only behind.
-    return new ComparisonWait.Round(
-        round.scope(),
-        round
-            .listRefusals()
-            .andThen(
-                refusals ->
-                    refusals.stream()
-                        .filter(
-                            refusal -> KeyGate.isBehind(refusal) || refusal.code().isRetryable())
-                        .toList()));
+        .thenApply(_ -> answeredIds);
   }
 
   private List<Deployment> listDeployments(PromotionWatch.State state) {

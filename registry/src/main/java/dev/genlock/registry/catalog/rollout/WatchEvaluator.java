@@ -31,11 +31,11 @@ public final class WatchEvaluator {
     PromotionWatch applyTo(PromotionWatch watch);
   }
 
-  /** Lets a watch run until {@code endMicros}. */
+  /** Lets a watch run until {@code endMicros}, and no longer. */
   public record Extension(String deployment, long epoch, long endMicros) implements Change {
     @Override
     public PromotionWatch applyTo(PromotionWatch watch) {
-      return watch.withEndMicros(endMicros);
+      return watch.withExtension(endMicros);
     }
   }
 
@@ -55,8 +55,7 @@ public final class WatchEvaluator {
               deployment,
               epoch,
               PromotionWatch.State.INCONCLUSIVE,
-              "counts may have been lost, because both the store nodes and the registry's leader changed; otherwise "
-                  + finding);
+              "an outage or restart may have hidden reads; otherwise " + finding);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.rollout;
 
 import com.google.common.base.Ascii;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -9,11 +10,16 @@ import dev.genlock.protocol.admin.WatchStatus;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WatchManager {
   private static final int MAX_REFUSAL_LENGTH = 1000;
+  private static final Duration MIN_RETRY_DURATION = Duration.ofMinutes(1);
 
   private WatchManager() {}
 
@@ -43,9 +50,17 @@ public final class WatchManager {
     return new AdminRequest.Rollback(deployments, epoch, null, false);
   }
 
-  /** Rolls back, in one epoch, those of {@code deployments} that pass the gate. */
+  /**
+   * Rolls back, in one epoch, those of {@code deployments} that pass the gate.
+   *
+   * @param interruptedNames those whose watch has seen an outage, which may explain a refusal
+   */
   public static void rollBackDeployments(
-      CatalogEditor editor, List<String> deployments, long epoch, Evidence evidence) {
+      CatalogEditor editor,
+      List<String> deployments,
+      long epoch,
+      Set<String> interruptedNames,
+      Evidence evidence) {
     Gates gates = new Gates(editor, evidence);
     Map<String, PromotionWatch> passed = new LinkedHashMap<>();
     List<String> refusedNames = new ArrayList<>();
@@ -63,7 +78,7 @@ public final class WatchManager {
                 .withRollbackOutcome(PromotionWatch.State.ROLLED_BACK, null)
                 .withRollbackEpoch(editor.image.getNextEpoch()));
       } catch (GenlockException refusal) {
-        if (recordRefusal(editor, name, watch, refusal)) {
+        if (recordRefusal(editor, name, watch, refusal, interruptedNames.contains(name))) {
           refusedNames.add(name);
         }
       }
@@ -80,22 +95,45 @@ public final class WatchManager {
 
   /**
    * Saves the first refusal and the last, and returns whether it has. The last is the first one
-   * after the watch's end that an outage does not explain.
+   * after the watch's end that an outage does not explain. After an outage, the attempts go on once
+   * for long enough that the target's writers can prove progress again.
    */
   private static boolean recordRefusal(
-      CatalogEditor editor, String name, PromotionWatch watch, GenlockException refusal) {
+      CatalogEditor editor,
+      String name,
+      PromotionWatch watch,
+      GenlockException refusal,
+      boolean wasInterrupted) {
     boolean isLast = editor.nowMicros >= watch.endMicros() && !refusal.getCode().isRetryable();
-    if (!isLast && watch.refusal() != null) {
+    PromotionWatch retried = watch;
+    if (isLast
+        && !watch.isExtended()
+        && (wasInterrupted || refusal.getReason() == RefusalReason.COMPARISON_PENDING)) {
+      Duration duration = MIN_RETRY_DURATION.plus(computeLagAllowance(editor, name, refusal));
+      retried = watch.withExtension(editor.nowMicros + TimeUnit.MICROSECONDS.convert(duration));
+      isLast = false;
+    } else if (!isLast && watch.refusal() != null) {
       return false;
     }
     putWatch(
         editor,
         name,
-        watch.withRollbackOutcome(
+        retried.withRollbackOutcome(
             isLast ? PromotionWatch.State.ROLLBACK_REFUSED : PromotionWatch.State.ROLLING_BACK,
             Ascii.truncate(
                 Objects.requireNonNull(refusal.getMessage()), MAX_REFUSAL_LENGTH, "...")));
     return true;
+  }
+
+  /** Returns the longest max_lag of the rollback's sources if one lags, and otherwise zero. */
+  private static Duration computeLagAllowance(
+      CatalogEditor editor, String name, GenlockException refusal) {
+    return refusal.getReason() != RefusalReason.INPUT_LAGGING
+        ? Duration.ZERO
+        : RoutePlanner.planRollback(editor, name).getTargetSourceIds().stream()
+            .flatMap(id -> Stream.ofNullable(editor.getSource(id).definition().maxLag()))
+            .max(Comparator.naturalOrder())
+            .orElse(Duration.ZERO);
   }
 
   private static void recordStates(CatalogEditor editor, List<String> names) {

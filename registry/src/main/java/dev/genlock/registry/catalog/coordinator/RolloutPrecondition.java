@@ -1,0 +1,74 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.rollout.RoutePlan;
+import dev.genlock.registry.catalog.rollout.RoutePlanner;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The routes at the arrival of a rollout. However long it waits, it must not undo a promotion,
+ * rollback or revocation of its deployments that was acknowledged meanwhile. Thread-safe.
+ */
+final class RolloutPrecondition {
+  private final AdminRequest.Rollout request;
+  private final CatalogEditor arrivalState;
+
+  /** For each planned deployment, the manifest that the rollout serves there, or "". */
+  private final Map<String, String> manifestIdsByDeployment = new ConcurrentHashMap<>();
+
+  RolloutPrecondition(AdminRequest.Rollout request, CatalogEditor arrivalState) {
+    this.request = request;
+    this.arrivalState = arrivalState;
+  }
+
+  CatalogEditor getArrivalState() {
+    return arrivalState;
+  }
+
+  /** Plans the rollout on {@code editor}, and extends the precondition to its deployments. */
+  RoutePlan createPlan(CatalogEditor editor) {
+    RoutePlan plan = RoutePlanner.createPlan(editor, request);
+    // A revocation means the same after any other change.
+    if (!(request instanceof AdminRequest.RevokeManifest)) {
+      for (Deployment deployment : plan.getDeployments()) {
+        String manifestId =
+            request instanceof AdminRequest.Admit admit
+                ? admit.deployments().get(deployment.name())
+                : deployment.activeManifestId();
+        manifestIdsByDeployment.put(deployment.name(), Objects.requireNonNullElse(manifestId, ""));
+      }
+    }
+    return plan;
+  }
+
+  /** Throws CONFLICT if {@code editor} has a change that the rollout would undo. */
+  void checkState(CatalogEditor editor) {
+    manifestIdsByDeployment.forEach(
+        (name, manifestId) -> {
+          if (!arrivalState.getRouteHistory(name).equals(editor.getRouteHistory(name))) {
+            throw createConflict("deployment %s was promoted or rolled back".formatted(name), name);
+          } else if (isAdmitted(arrivalState, name, manifestId)
+              && !isAdmitted(editor, name, manifestId)) {
+            throw createConflict(
+                "manifest %s was revoked in deployment %s".formatted(manifestId, name), name);
+          }
+        });
+  }
+
+  private static boolean isAdmitted(CatalogEditor editor, String name, String manifestId) {
+    Deployment deployment = editor.image.deployments.find(name);
+    return deployment != null && deployment.findRoute(manifestId) != null;
+  }
+
+  private static GenlockException createConflict(String change, String deployment) {
+    return new GenlockException(
+        ErrorCode.CONFLICT,
+        "%s while this command waited; see 'genlock history %s'".formatted(change, deployment));
+  }
+}
