@@ -102,14 +102,19 @@ public final class FeatureBatch {
    * @param addMemory receives the bytes that they take, and may throw to end the computation
    */
   public void computeRequestFeatures(LongConsumer addMemory) {
+    computeRequestFeatures(addMemory, () -> {});
+  }
+
+  /** Also runs {@code onVector} after each evaluation, which may throw likewise. */
+  public void computeRequestFeatures(LongConsumer addMemory, Runnable onVector) {
     if (requestRows != null) {
-      requestRows.compute(addMemory);
+      requestRows.compute(addMemory, onVector);
     }
   }
 
   private void computeRequestFeatures() {
     if (requestRows != null) {
-      requestRows.compute(byteCount -> {});
+      requestRows.compute();
     }
   }
 

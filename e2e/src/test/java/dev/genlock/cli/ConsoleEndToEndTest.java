@@ -154,7 +154,7 @@ class ConsoleEndToEndTest {
   /** Its open reader changes the order of the deployments that other tests list. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  void readerLooksUpAnEntityAndItsReadsAppearWithTheirStatuses() throws IOException {
+  void readerLooksUpAnEntityAndOnlyOtherReadsAppearWithTheirStatuses() throws IOException {
     browser.findElement(By.id("sign-out")).click();
     openLink("Lookup");
     signIn("reader:model_1199");
@@ -169,6 +169,7 @@ class ConsoleEndToEndTest {
     inputs.get(0).clear();
     inputs.get(0).sendKeys("model_1199", Keys.ENTER);
     waitUntilShown("view_000@1:time NOT_FOUND – source stats has no row");
+    readVector("model_1199", firstManifest);
 
     browser.findElement(By.id("sign-out")).click();
     signIn("monitor");
@@ -285,6 +286,56 @@ class ConsoleEndToEndTest {
             values);
 
     assertThat(text).isEqualTo(values);
+  }
+
+  @Test
+  void deploymentWhoseWatchHasTrippedIsFailing() {
+    assertThat(
+            browser.executeAsyncScript(
+                """
+     const watch = { state: "ROLLING_BACK", finding: "5 of 5", refusal: "stopped" };
+     import("./health.js").then(({ listDeployments }) => arguments[0](listDeployments(
+       { views: [], deployments: [{ manifests: [{ active: true, generations: [] }], watch }] })[0].health.label));
+     """))
+        .isEqualTo("failing");
+  }
+
+  @Test
+  void countsOfShardsWithoutAPrimaryAreNotShownAsZero() {
+    browser.executeScript(
+        """
+     const realFetch = fetch;
+     window.fetch = async (url, options) => new Response((await (await realFetch(url, options)).text())
+       .replace('"warnings":[]', '"warnings":["no primary answered for shards 1"]'));
+     """);
+    openLink("Sources");
+
+    waitUntilShown("unloaded@1 incomplete – –");
+  }
+
+  @Test
+  void lookupSendsNullForANameWithoutAValue() {
+    openLink("Lookup");
+    waitUntilShown("Look up an entity");
+    browser.executeScript(
+        """
+     const realFetch = fetch;
+     window.fetch = async (url, options) => String(url).endsWith("/v1/vectors")
+       ? new Response(JSON.stringify({ error: { message: options.body } }), { status: 400 }) : realFetch(url, options);
+     """);
+    browser.findElement(By.tagName("textarea")).sendKeys("shop_id=1", Keys.ENTER, "basket");
+    browser.findElement(By.cssSelector(".lookup input")).sendKeys("eta", Keys.ENTER);
+
+    waitUntilShown("{\"shop_id\":\"1\",\"basket\":null}");
+  }
+
+  @Test
+  void abbreviatedTokenKeepsTheSignInForm() {
+    browser.findElement(By.id("sign-out")).click();
+    browser.findElement(By.id("token")).sendKeys("abc…", Keys.ENTER);
+
+    waitUntilShown("a character that no token has");
+    assertThat(browser.findElement(By.id("sign-in")).isDisplayed()).isTrue();
   }
 
   @Test

@@ -36,6 +36,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -356,6 +357,40 @@ class GatewayServerTest {
         .expectError(409, "WRITER_FENCED", "job");
     assertEquals(1, readView("stream"));
     gateway.post(path + "/close", "{'token':" + session.path("token") + "}").expectSuccess();
+  }
+
+  @Test
+  void requestFeaturesThatOutlastTheLeaseFailTheRead() {
+    gateway.applyDefinitions("costly");
+    gateway
+        .post(
+            "/v1/definitions",
+            """
+            request_views:
+              - name: overlaps
+                request: [{name: tags, type: list<string>}, {name: seen, type: list<string>}]
+                inputs: {row: costly}
+                features:
+                  - name: count
+                    type: int64
+                    expression: >-
+                      size(request.tags.filter(tag, tag in request.seen)) + (row.time == null ? 0 : 1)
+            """)
+        .expectSuccess();
+    String id = promote("costly", "overlaps@1:count");
+    String body =
+        "{'deployment':'costly','manifest':'%s','entities':[%s],'requests':[{'tags':[%s],'seen':[%s]}]}"
+            .formatted(
+                id,
+                joinNumbered("{'shop_id':%d}", 10_000),
+                joinNumbered("'t%d'", 100),
+                joinNumbered("'s%d'", 3000));
+
+    assertEquals(503, gateway.post("/v1/vectors", body).status());
+  }
+
+  private static String joinNumbered(String format, int count) {
+    return LongStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(","));
   }
 
   @Test

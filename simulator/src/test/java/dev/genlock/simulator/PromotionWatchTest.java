@@ -123,6 +123,28 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   @Test
+  void historyOfARequestViewOrDeploymentHasOnlyItsOwnChanges() {
+    callAdmin(new AdminRequest.PromoteDeployments(Map.of("other", good.id()), 0.0));
+    Manifest manifest = createManifest("shares@1:*");
+    callAdmin(
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", manifest.id(), "other", manifest.id()),
+            0.0,
+            null,
+            Duration.ofSeconds(3),
+            0.1));
+    FeatureReader reader = awaitResult(client.openReaderAsync("eta", manifest));
+    awaitResult(reader.getVectorAsync(Map.of("id", 0, "divisor", 1)));
+    runForMillis(8000);
+
+    assertThat(callAdmin(new AdminRequest.GetHistory("shares", 1)).entries().getFirst().action())
+        .isEqualTo("promote");
+    assertThat(callAdmin(new AdminRequest.GetHistory("other", 1)).entries().getFirst().summary())
+        .contains("UNREAD")
+        .doesNotContain("PASSED");
+  }
+
+  @Test
   void diagnosticReadsCountNowhere() {
     promoteWithWatch(bad, 5, 0);
     FeatureReader reader = awaitResult(client.openReaderAsync("eta", bad));

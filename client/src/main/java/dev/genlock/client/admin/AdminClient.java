@@ -18,8 +18,10 @@ import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.protocol.admin.IdempotencyKeySyntax;
+import dev.genlock.protocol.admin.QueryQueue;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.admin.SealLoadReply;
+import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -37,6 +39,9 @@ public final class AdminClient {
   private final Topology topology;
   private final MetadataSubscription subscription;
   private final RequestRetrier retrier;
+
+  /** The status of a whole cluster can take megabytes, on the connection that reads use. */
+  private final QueryQueue<StatusReply> statusQueries = new QueryQueue<>(2);
 
   public AdminClient(
       ClientContext context,
@@ -109,6 +114,16 @@ public final class AdminClient {
     } catch (GenlockException e) {
       return CompletableFuture.failedFuture(e);
     }
+    if (request.equals(AdminRequest.GetStatus.ALL) && options.timeoutMillis() == null) {
+      return ClientContext.copyOutcome(
+          statusQueries
+              .submit(request, () -> sendRequest(AdminRequest.GetStatus.ALL, options))
+              .thenApply(request.getReplyType()::cast));
+    }
+    return sendRequest(request, options);
+  }
+
+  private <R> CompletableFuture<R> sendRequest(AdminRequest<R> request, AdminOptions options) {
     boolean query = request instanceof AdminRequest.Query;
     boolean checkpoint = request instanceof AdminRequest.CheckpointWriter;
     boolean preview = request instanceof AdminRequest.PreviewRollout;

@@ -21,7 +21,7 @@ record FinishedRead(ReadCall call, RoutePlan plan, byte[] rowStatuses, long endN
   /** Computes the features of request views, unless the caller has. Thread-safe. */
   LoggedRead toLoggedRead() {
     if (call.requestRows != null) {
-      call.requestRows.compute(byteCount -> {});
+      call.requestRows.compute();
     }
     ReadPlan readPlan = plan.readPlan;
     List<ViewDecoder> decoders = new ArrayList<>();

@@ -48,14 +48,21 @@ public final class RequestRows {
         (byte) FeatureStatus.PRESENT.ordinal());
   }
 
-  /** Computes the rows unless that is done. {@code addMemory} gets each growth, and may throw. */
-  public void compute(LongConsumer addMemory) {
+  public void compute() {
+    compute(byteCount -> {}, () -> {});
+  }
+
+  /**
+   * Computes the rows unless that is done. {@code addMemory} gets each growth, and {@code onVector}
+   * runs after each evaluation. Either may throw.
+   */
+  public void compute(LongConsumer addMemory, Runnable onVector) {
     if (!isComputed) {
-      computeOnce(addMemory);
+      computeOnce(addMemory, onVector);
     }
   }
 
-  private synchronized void computeOnce(LongConsumer addMemory) {
+  private synchronized void computeOnce(LongConsumer addMemory, Runnable onVector) {
     if (isComputed) {
       return;
     }
@@ -73,6 +80,7 @@ public final class RequestRows {
               lookupsByVector[lookupIndex] = lookupsByVector[lookupIndex - 1];
               return;
             }
+            onVector.run();
             reserveBytes(length, addMemory);
             System.arraycopy(row, 0, buffer, size, length);
             rowOffsets[firstRowIndex + vector] = size;

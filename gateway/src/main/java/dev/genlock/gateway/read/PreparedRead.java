@@ -78,7 +78,12 @@ public record PreparedRead<R>(
   }
 
   private R encodeReply(FeatureBatch batch) {
-    batch.computeRequestFeatures(addMemory);
+    if (reader.hasInterpretedFeature()) {
+      batch.computeRequestFeatures(
+          addMemory, new ComputationLimit(System::nanoTime, batch.getLeaseEndNanos()));
+    } else {
+      batch.computeRequestFeatures(addMemory);
+    }
     return encoder.apply(batch);
   }
 

@@ -533,4 +533,9 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.EpochAcknowledgement ack -> leader.onEpochAcknowledged(ack);
     }
   }
+
+  /** Returns {@link ClusterClock#UNKNOWN} until enough clocks have agreed. */
+  public long getClusterTimeMicros() {
+    return clock.getTimeMicros();
+  }
 }

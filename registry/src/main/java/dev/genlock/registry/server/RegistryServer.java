@@ -6,6 +6,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -20,6 +21,7 @@ import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.ratis.CommittedLog;
 import dev.genlock.registry.ratis.RatisLog;
 import dev.genlock.registry.roster.ClusterSummary;
+import dev.genlock.registry.time.ClusterClock;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -43,7 +45,8 @@ public final class RegistryServer implements AutoCloseable {
   private static final long PUBLISH_INTERVAL_NANOS = 50_000_000L;
 
   /** What other threads may read of the node. */
-  private record Status(boolean ready, boolean leading, ClusterImage image) {}
+  private record Status(
+      boolean ready, boolean leading, ClusterImage image, long clockOffsetMicros) {}
 
   private final NettyNetwork network;
   private final EventLoop loop;
@@ -63,7 +66,8 @@ public final class RegistryServer implements AutoCloseable {
           Thread.ofPlatform().name("genlock-registry-image").daemon().factory());
   private final RatisLog log;
   private final RegistryNode node;
-  private volatile Status status = new Status(false, false, ClusterImage.EMPTY);
+  private volatile Status status =
+      new Status(false, false, ClusterImage.EMPTY, ClusterClock.UNKNOWN);
 
   private RegistryServer(
       RegistrySettings settings, NettyNetwork network, Function<CatalogHost, Catalog> createCatalog)
@@ -122,6 +126,7 @@ public final class RegistryServer implements AutoCloseable {
     try {
       RegistryServer server = new RegistryServer(settings, network, createCatalog);
       network.listen(settings.node().address(), List.of(server.loop), server::accept);
+      NodeCredentials.useClusterTime(settings.credentials(), server::getClusterTimeMicros);
       server.node.start();
       server.log.start(server.node);
       server.loop.execute(server::publishStatus);
@@ -185,8 +190,21 @@ public final class RegistryServer implements AutoCloseable {
     return log.wrapHandler(connection, node.accept(connection));
   }
 
+  /** Returns the wall clock's time until cluster time is known. Thread-safe. */
+  private long getClusterTimeMicros() {
+    long offsetMicros = status.clockOffsetMicros;
+    return offsetMicros == ClusterClock.UNKNOWN
+        ? loop.getWallTimeMicros()
+        : loop.getNanoTime() / 1000 + offsetMicros;
+  }
+
   private void publishStatus() {
-    status = new Status(log.isVoter() && node.isReady(), node.isLeading(), node.getImage());
+    long timeMicros = node.getClusterTimeMicros();
+    long offsetMicros =
+        timeMicros == ClusterClock.UNKNOWN ? timeMicros : timeMicros - loop.getNanoTime() / 1000;
+    status =
+        new Status(
+            log.isVoter() && node.isReady(), node.isLeading(), node.getImage(), offsetMicros);
     loop.schedule(PUBLISH_INTERVAL_NANOS, this::publishStatus);
   }
 

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
+import static dev.genlock.core.error.ErrorCode.NOT_FOUND;
 import static dev.genlock.core.error.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -228,6 +229,34 @@ class CoordinatorTest extends CatalogFixture {
     host.heldCommits.remove().run();
     assertRefused(UNAVAILABLE, rollback::await).contains("out of date");
     assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(2));
+  }
+
+  
+
+  @Test
+  void refusedErasureStaysRefusedUnderItsKey() {
+    AdminRequest.Erase erasure = new AdminRequest.Erase(Map.of("rider", List.of("7")));
+    assertRefused(NOT_FOUND, () -> call(erasure, KEYED)).contains("rider");
+    apply("entities: [{name: rider, key: rider_id, type: int64}]");
+
+    assertRefused(NOT_FOUND, () -> call(erasure, KEYED)).contains("use a new key");
+  }
+
+  @Test
+  void concurrentStatusCallsShareTheirSurveys() {
+    int initialCount = host.statusRequestCount;
+    call(AdminRequest.GetStatus.ALL);
+    int countPerSurvey = host.statusRequestCount - initialCount;
+
+    List<PendingReply<StatusReply>> replies = new ArrayList<>();
+    host.silentNodeIds.add(FakeHost.NODE_IDS.getFirst());
+    for (int index = 0; index < 100; index++) {
+      replies.add(send(AdminRequest.GetStatus.ALL, AdminOptions.DEFAULT));
+    }
+    host.silentNodeIds.clear();
+    replies.forEach(PendingReply::await);
+
+    assertThat(host.statusRequestCount - initialCount).isLessThan(20 * countPerSurvey);
   }
 
   @Test

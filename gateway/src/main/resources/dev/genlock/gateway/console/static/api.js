@@ -26,9 +26,11 @@ export function formatValue(value) {
 async function sendRequest(path, parameters, timeoutMillis, body) {
   const url = new URL(`../${path}`, document.baseURI);
   url.search = new URLSearchParams(parameters);
-  const headers = new Headers(
-    hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {},
-  );
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (/[^ -~]/.test(token ?? "")) {
+    throw Object.assign(new Error("the token has a character that no token has"), { status: 401 });
+  }
+  const headers = new Headers(token === null ? {} : { Authorization: `Bearer ${token}` });
   try {
     const signal = AbortSignal.timeout(timeoutMillis);
     const response = await fetch(url, { method: body ? "POST" : "GET", headers, body, signal });
@@ -50,6 +52,17 @@ function checkReply(reply) {
 /** Returns the reply of `/v1/path`, or throws an Error with the HTTP `status` if there is one. */
 export async function fetchJson(path, parameters = {}) {
   return checkReply(await sendRequest(`v1/${path}`, parameters, TIMEOUT_MILLIS)).body;
+}
+
+/** Returns the whole status, with null for each count that a missing primary has left at 0. */
+export async function fetchStatus() {
+  const status = await fetchJson("status");
+  if (status.warnings.some((warning) => warning.startsWith("no primary answered"))) {
+    for (const item of [...status.sources, ...status.views].filter((i) => i.row_count === 0)) {
+      item.row_count = item.byte_count = null;
+    }
+  }
+  return status;
 }
 
 /** Like `fetchJson`, for a read of vectors. Only `formatValue` can print their values. */

@@ -1,6 +1,6 @@
 // The lists of view and source generations, and the page of one view or source.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, fetchStatus } from "./api.js";
 import {
   createBadge,
   createCode,
@@ -27,9 +27,10 @@ import { countProcesses, createUsageColumns } from "./deployments.js";
 
 const STATE_STYLES = { READY: "success", BACKFILLING: "accent", LAPSED: "muted" };
 const OPEN_TERM = formatStateTerm("open");
+const formatKnown = (count, format) => (count === null ? createText("muted", "–") : format(count));
 const SIZE_COLUMNS = [
-  ["Rows", (item) => formatCount(item.row_count), "number"],
-  ["Size", (item) => formatBytes(item.byte_count), "number"],
+  ["Rows", (item) => formatKnown(item.row_count, formatCount), "number"],
+  ["Size", (item) => formatKnown(item.byte_count, formatBytes), "number"],
 ];
 
 /** Returns the views, each with `routes`: the admitted manifests that are served from it. */
@@ -137,7 +138,6 @@ function formatExpression({ expression, aggregation }) {
 function listSourceNotes(source) {
   return [
     ...source.problems,
-    ...(source.events ? [formatCoverage(source.events)] : []),
     ...source.gaps.map((gap) => `Gap from ${gap.start} to ${gap.end}: ${gap.reason}`),
     ...source.writers
       .filter((writer) => writer.rejected_record_count > 0)
@@ -208,6 +208,11 @@ function createDetailPage(
     ["Generation", formatGeneration],
     ["Reasons", (item) => createLines(listNotes(item)), "wrap"],
   ]);
+  const coverage = createTable("Events", [
+    ["Generation", formatGeneration],
+    ["Coverage", (source) => formatCoverage(source.events), "wrap"],
+  ]);
+  coverage.element.hidden = true;
   const fields = createTable("Definition", [
     ["Name", (field) => field.name],
     ["Type", (field) => createCode(field.type)],
@@ -222,17 +227,19 @@ function createDetailPage(
   const history = createHistoryTable({ pageSize: 10 });
   const statuses = createStatusTable({ showsDeployment: true });
   const reads = kind === "views" ? [statuses] : [];
-  const tables = [generations, diff, fields, related, ...reads, notes, history];
+  const tables = [generations, diff, fields, related, ...reads, coverage, notes, history];
   return {
     elements: [createElement("h1", {}, name), ...tables.map((table) => table.element)],
     async load() {
-      const [status] = await Promise.all([fetchJson("status"), history.load(kind, name)]);
+      const [status] = await Promise.all([fetchStatus(), history.load(kind, name)]);
       const items = listGenerations(status)
         .filter((item) => item.name === name)
         .reverse();
       generations.setRows(items);
       related.setRows(listRelated(items, status));
       statuses.setRows(listViewReads(status.deployments).filter((r) => r.view.startsWith(`${name}@`)));
+      coverage.setRows(items.filter((item) => item.events));
+      coverage.element.hidden = !items.some((item) => item.events);
       notes.setRows(items.filter((item) => listNotes(item).length > 0));
       const reply = await fetchGeneration(kind, name, targetNumber, items);
       reply.definition ??= reply.request_definition;
@@ -265,7 +272,7 @@ function createListPage(table, listRows) {
   return {
     elements: [table.element],
     async load() {
-      const status = await fetchJson("status");
+      const status = await fetchStatus();
       table.setRows(listRows(status));
       return status;
     },

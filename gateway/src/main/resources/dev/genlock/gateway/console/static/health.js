@@ -13,6 +13,9 @@ export function indexViews({ views }) {
 /** Returns why `view` cannot be read, or undefined. */
 export const findUnreadableLabel = (view) => UNREADABLE_LABELS[view.state];
 
+// The promotion stays in these states, although its values may be missing.
+const isWatchTripped = (watch) => ["ROLLING_BACK", "ROLLBACK_REFUSED"].includes(watch?.state);
+
 /** Considers the active manifest, and the others that a process has open. */
 function computeHealth(deployment, getView) {
   const used = deployment.manifests.filter((m) => m.active || m.process_count > 0);
@@ -27,7 +30,13 @@ function computeHealth(deployment, getView) {
       warnings.push(...view.refusals.map((refusal) => refusal.message));
     }
   }
-  const { reads } = deployment;
+  const { reads, watch } = deployment;
+  if (isWatchTripped(watch)) {
+    const refusal = watch.refusal ? ` The rollback was refused: ${watch.refusal}` : "";
+    failures.push(`Its watch is ${watch.state}: ${watch.finding}.${refusal}`);
+  } else if (watch?.inconclusive) {
+    warnings.push(`Its watch is INCONCLUSIVE: ${watch.finding}.`);
+  }
   if (reads?.failure_count > 0 && reads.call_count === 0) {
     failures.push(`All ${reads.failure_count} reads of the last minute failed.`);
   }

@@ -6,15 +6,15 @@ import { createTable } from "./table.js";
 
 const STATUS_STYLES = { PRESENT: "success", NULL: "muted", TRANSFORM_ERROR: "failure" };
 
-/** A value is kept as typed, because spaces are part of a string key. */
+/** A value is kept as typed, because spaces are part of a string key. A name alone is null. */
 function parseKeys(text) {
   const keys = new Map();
   for (const line of text.split("\n").filter((line) => line.trim())) {
     const separator = line.indexOf("=");
-    if (separator < 1) throw new Error(`expected KEY=VALUE, but found "${line}"`);
-    const name = line.slice(0, separator).trim();
+    const name = (separator < 0 ? line : line.slice(0, separator)).trim();
+    if (!/^\w+$/.test(name)) throw new Error(`expected KEY=VALUE, but found "${line}"`);
     if (keys.has(name)) throw new Error(`key ${name} is given twice; look up one entity at a time`);
-    keys.set(name, line.slice(separator + 1));
+    keys.set(name, separator < 0 ? null : line.slice(separator + 1));
   }
   return keys;
 }
@@ -94,7 +94,7 @@ export function createLookupPage(deploymentName) {
     { className: "lookup", onsubmit: submitForm },
     createElement("label", {}, "Deployment", deployment),
     createElement("label", {}, "Manifest id", manifest),
-    createElement("label", {}, "Keys and request fields, one KEY=VALUE on each line", keys),
+    createElement("label", {}, "Keys and request fields, one KEY=VALUE on each line, or FIELD alone for null", keys),
     button,
   );
   return {

@@ -3,8 +3,6 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.protocol.admin.AdminCodec;
-import dev.genlock.protocol.admin.AdminEnvelope;
-import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureRecords;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
@@ -41,22 +39,19 @@ final class ErasureHandlers {
             AdminRequest.ExportErasures.class, (_, context) -> exportErasures(context.leader)));
   }
 
-  /** The request's hash is salted with the idempotency key, because it is logged too. */
   private static CompletableFuture<byte[]> prepareErasure(
       AdminRequest.Erase request, RequestContext context) {
     record Prepared(ErasedKeys keys, String requestHash) {}
     LeaderContext leader = context.leader;
     byte[] randomHashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
     leader.host.getLoop().getRandom().nextBytes(randomHashKey);
-    AdminOptions salt = AdminOptions.DEFAULT.withIdempotencyKey(context.options.idempotencyKey());
+
     return context
         .runOnCurrentState(
             editor ->
                 new Prepared(
                     ErasedKeys.hashKeys(editor, request, randomHashKey),
-                    salt.idempotencyKey() == null
-                        ? ""
-                        : IdempotencyKeys.computeHash(new AdminEnvelope(request, salt))))
+                    IdempotencyKeys.computeRequestHash(context)))
         .thenCompose(
             prepared ->
                 context.services.quota.admitGrowth(

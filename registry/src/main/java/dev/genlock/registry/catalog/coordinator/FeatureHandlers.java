@@ -39,17 +39,20 @@ final class FeatureHandlers {
         RequestHandler.forAsyncQuery(
             AdminRequest.ListFeatures.class,
             (request, context) ->
-                context
-                    .services
-                    .monitor
-                    .queryStatus(
-                        new ShardStatusQuery.Scope(null, null, false, true, null, List.of()))
-                    .thenCompose(
-                        evidence ->
-                            context.runOnCurrentState(
-                                editor ->
-                                    AdminCodec.encodeReply(
-                                        listFeatures(editor, request, evidence))))));
+                context.services.clusterSurveys.submit(
+                    request, () -> reportFeatures(request, context))));
+  }
+
+  private static CompletableFuture<byte[]> reportFeatures(
+      AdminRequest.ListFeatures request, RequestContext context) {
+    return context
+        .services
+        .monitor
+        .queryStatus(new ShardStatusQuery.Scope(null, null, false, true, null, List.of()))
+        .thenCompose(
+            evidence ->
+                context.runOnCurrentState(
+                    editor -> AdminCodec.encodeReply(listFeatures(editor, request, evidence))));
   }
 
   /** Polls until the term ends. A poll that fails is made up for by the next. */

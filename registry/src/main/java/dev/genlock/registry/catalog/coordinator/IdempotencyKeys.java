@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.codec.MessageCodec;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -55,9 +56,7 @@ final class IdempotencyKeys {
   CompletableFuture<byte[]> keepFirstOutcome(RequestContext context) {
     RequestHandler<?> handler = context.handler;
     String key = context.options.idempotencyKey();
-    if (key == null
-        || context.options.dryRun()
-        || handler.hasTrait(RequestHandler.Trait.CONTAINS_ROWS)) {
+    if (key == null || context.options.dryRun()) {
       return handler.prepare(context);
     }
     return CompletableFuture.completedFuture(context)
@@ -73,23 +72,46 @@ final class IdempotencyKeys {
 
   private CompletableFuture<byte[]> resolveRefusal(
       RequestContext context, String key, GenlockException refusal) {
-    String requestHash = computeHash(context.request);
+    String requestHash = computeRequestHash(context);
     byte[] firstReply = leader.stateMachine.findReply(key, requestHash);
     if (firstReply != null) {
       return CompletableFuture.completedFuture(firstReply);
     }
 
-    return leader.execute(
-        context
-            .handler
-            .createOperation(
-                _ -> {
-                  throw refusal;
-                })
-            .allowDuringRestore(),
-        leader.createEmptyEvidence(),
-        context.options,
-        requestHash);
+    GenlockException saved =
+        context.handler.hasTrait(RequestHandler.Trait.CONTAINS_ROWS)
+            ? new GenlockException(
+                refusal.getCode(),
+                "the first request with this idempotency key was refused; use a new key to try it again")
+            : refusal;
+    return leader
+        .execute(
+            context
+                .handler
+                .createOperation(
+                    _ -> {
+                      throw saved;
+                    })
+                .allowDuringRestore(),
+            leader.createEmptyEvidence(),
+            context.options,
+            requestHash)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    saved.equals(LeaderContext.getCause(failure)) ? refusal : failure));
+  }
+
+  /** The hash of an erasure is salted with the idempotency key, because it is logged. */
+  static String computeRequestHash(RequestContext context) {
+    String key = context.options.idempotencyKey();
+    if (key == null) {
+      return "";
+    }
+    return computeHash(
+        context.request instanceof AdminRequest.Erase
+            ? new AdminEnvelope(context.request, AdminOptions.DEFAULT.withIdempotencyKey(key))
+            : context.request);
   }
 
   static String computeHash(Object request) {

@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.protocol.admin.AdminEnvelope;
+import dev.genlock.protocol.admin.QueryQueue;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,6 +26,12 @@ final class LeaderServices {
 
   /** Those of the rollouts whose last attempt has left the outcome open, by idempotency key. */
   final Map<String, RolloutPrecondition> openRollouts = new HashMap<>();
+
+  /** The replies of the store nodes to these queries delay their lease requests. */
+  final QueryQueue<byte[]> clusterSurveys = new QueryQueue<>(2);
+
+  /** The queries that survey only some sources, views or deployments. */
+  final QueryQueue<byte[]> partialSurveys = new QueryQueue<>(32);
 
   /** By manifest id and epoch, on which the generation numbers depend. */
   final SharedTasks<Map.Entry<String, Long>> manifestEncodings = new SharedTasks<>();

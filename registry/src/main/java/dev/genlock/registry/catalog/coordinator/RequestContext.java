@@ -69,8 +69,7 @@ final class RequestContext {
 
   CompletableFuture<byte[]> commitAction(
       Function<CommandContext, Object> action, Evidence evidence) {
-    String requestHash =
-        options.idempotencyKey() == null ? "" : IdempotencyKeys.computeHash(request);
+    String requestHash = IdempotencyKeys.computeRequestHash(this);
     return leader.execute(handler.createOperation(action), evidence, options, requestHash);
   }
 

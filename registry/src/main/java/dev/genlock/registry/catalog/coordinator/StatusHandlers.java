@@ -19,7 +19,13 @@ final class StatusHandlers {
 
   static List<RequestHandler<?>> createHandlers() {
     return List.of(
-        RequestHandler.forAsyncQuery(AdminRequest.GetStatus.class, StatusHandlers::reportStatus),
+        RequestHandler.forAsyncQuery(
+            AdminRequest.GetStatus.class,
+            (request, context) ->
+                (request.deployments() == null
+                        ? context.services.clusterSurveys
+                        : context.services.partialSurveys)
+                    .submit(request, () -> reportStatus(request, context))),
         RequestHandler.forQuery(
             AdminRequest.GetNodes.class, (_, context) -> context.leader.host.describeNodes()),
         RequestHandler.forQuery(

@@ -359,6 +359,7 @@ final class StatusReporter {
             route.viewIds(),
             ids ->
                 ids.stream()
+                    .distinct()
                     .map(id -> namesById.computeIfAbsent(id, editor::getViewName))
                     .toList());
     if (route.requestViewNumbers().isEmpty()) {
@@ -370,7 +371,7 @@ final class StatusReporter {
     for (StoredManifest.Binding binding : editor.getManifest(route.manifestId()).requestViews()) {
       names.add(new GenerationName(binding.view(), numbers.next()).toString());
     }
-    return names;
+    return names.stream().distinct().toList();
   }
 
   private NodeStatus.Source getSourceReport(int id) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Owns the deployments: it passes each plan through the gates and commits it in one epoch. */
 public final class RolloutManager {
@@ -90,6 +91,7 @@ public final class RolloutManager {
     Set<String> subjects = new LinkedHashSet<>();
     List<String> items = new ArrayList<>();
     Map<String, String> manifestIds = new HashMap<>();
+    Set<Integer> requestViewIds = new TreeSet<>();
     for (RoutePlan.Change change : plan.changes) {
       String name = change.deployment().name();
       String manifestId =
@@ -104,6 +106,10 @@ public final class RolloutManager {
       if (manifestId != null) {
         subjects.add(manifestId);
         manifestIds.put(name, manifestId);
+        Route route = change.deployment().findRoute(manifestId);
+        if (route != null && !route.requestViewNumbers().isEmpty()) {
+          requestViewIds.addAll(editor.listRequestViewIds(route));
+        }
       }
       String model =
           manifestId != null && manifestId.equals(change.deployment().activeManifestId())
@@ -125,6 +131,7 @@ public final class RolloutManager {
           }
         });
     subjects.addAll(generations);
+    requestViewIds.forEach(id -> subjects.add(editor.getViewName(id)));
     String action =
         switch (request) {
           case AdminRequest.Admit _ -> "admit";

@@ -136,20 +136,24 @@ public final class WatchManager {
             .orElse(Duration.ZERO);
   }
 
+  /** Deployments share an entry only if it is true of each. One alone gets its counts too. */
   private static void recordStates(CatalogEditor editor, List<String> names) {
-    List<String> items =
-        names.stream()
-            .map(
-                name ->
-                    name
-                        + ": "
-                        + Objects.requireNonNull(
-                                WatchStatus.fromWatch(editor.getDeployment(name).watch()))
-                            .formatText())
-            .toList();
-    if (!items.isEmpty()) {
-      editor.recordChange("watch", Messages.formatList(items), names);
+    Map<PromotionWatch, List<String>> namesByState = new LinkedHashMap<>();
+    for (String name : names) {
+      PromotionWatch watch = Objects.requireNonNull(editor.getDeployment(name).watch());
+      namesByState
+          .computeIfAbsent(
+              watch.with().manifestIds(List.of()).finding(null).refusal(null).build(),
+              _ -> new ArrayList<>())
+          .add(name);
     }
+    namesByState.forEach(
+        (state, group) -> {
+          PromotionWatch shown =
+              group.size() == 1 ? editor.getDeployment(group.getFirst()).watch() : state;
+          String text = Objects.requireNonNull(WatchStatus.fromWatch(shown)).formatText();
+          editor.recordChange("watch", Messages.formatList(group) + ": " + text, group);
+        });
   }
 
   /**

@@ -4,14 +4,17 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.state.SavedReply;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /**
- * The replies and refusals of recent changes by idempotency key, bounded in age and in bytes.
+ * The replies and refusals of recent changes by idempotency key, bounded in age and in bytes. Large
+ * replies are dropped before any key is, so that a repeat still takes no effect.
  *
  * @param entries by an index that rises with their time
  */
@@ -21,6 +24,7 @@ public record ReplyCache(
 
   private static final long MAX_AGE_MICROS = TimeUnit.HOURS.toMicros(24);
   private static final long MAX_BYTE_COUNT = 16 << 20;
+  private static final int MAX_SMALL_REPLY_BYTES = 1024;
 
   /**
    * Returns the first reply for {@code key}, or null. Repeats a first refusal, and refuses a key of
@@ -60,6 +64,15 @@ public record ReplyCache(
     PSortedMap<Long, SavedReply> newEntries = entries.plus(index, entry);
     PSortedMap<String, Long> newIndexes = indexesByKey.plus(entry.key(), index);
     long newByteCount = byteCount + entry.getByteCount();
+    Iterator<Map.Entry<Long, SavedReply>> oldestFirst = entries.entrySet().iterator();
+    while (newByteCount > MAX_BYTE_COUNT && oldestFirst.hasNext()) {
+      Map.Entry<Long, SavedReply> older = oldestFirst.next();
+      if (older.getValue().reply().length > MAX_SMALL_REPLY_BYTES) {
+        SavedReply reduced = older.getValue().withoutReply();
+        newEntries = newEntries.plus(older.getKey(), reduced);
+        newByteCount += reduced.getByteCount() - older.getValue().getByteCount();
+      }
+    }
     while (newEntries.size() > 1) {
       SavedReply oldest = newEntries.firstEntry().getValue();
       if (newByteCount <= MAX_BYTE_COUNT
