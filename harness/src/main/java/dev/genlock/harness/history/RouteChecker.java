@@ -2,11 +2,14 @@ package dev.genlock.harness.history;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.harness.history.Operation.Read;
 import dev.genlock.harness.history.Operation.RowRead;
 import dev.genlock.harness.history.RouteTimeline.Change;
 import dev.genlock.harness.history.Violation.Promise;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryReply;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Checks which generations reads were served, and which reads were refused (P2, P5, P7). */
 final class RouteChecker {
   private static final long FENCE_NANOS = 5_000_000_000L;
+
+  /** A reply to the change at {@code index}, or a status that shows it as a watch's rollback. */
+  private record Acknowledgement(long timeNanos, int index) {}
 
   private final History history;
   private final RouteTimeline timeline;
@@ -35,17 +41,36 @@ final class RouteChecker {
     acknowledged = new RunningMaximum(history);
     fenced = new RunningMaximum(history);
     List<Change> changes = timeline.getChanges();
-    IntStream.range(0, changes.size())
-        .boxed()
-        .sorted(Comparator.comparingLong(index -> changes.get(index).operation().completeNanos()))
-        .forEach(
-            index -> {
-              Change change = changes.get(index);
-              acknowledged.add(change.operation().completeNanos(), index);
-              if (change.call().request() instanceof AdminRequest.Rollout) {
-                fenced.add(change.operation().completeNanos(), index);
-              }
-            });
+    List<Acknowledgement> acknowledgements = new ArrayList<>();
+    for (int index = 0; index < changes.size(); index++) {
+      acknowledgements.add(
+          new Acknowledgement(changes.get(index).operation().completeNanos(), index));
+    }
+    for (Operation operation : history.operations()) {
+      if (operation.call() instanceof Operation.WatchPoll poll
+          && poll.state() == PromotionWatch.State.ROLLED_BACK) {
+        IntStream.range(0, changes.size())
+            .filter(index -> isRollbackOf(changes.get(index), poll))
+            .findFirst()
+            .ifPresent(
+                index ->
+                    acknowledgements.add(new Acknowledgement(operation.completeNanos(), index)));
+      }
+    }
+    acknowledgements.sort(Comparator.comparingLong(Acknowledgement::timeNanos));
+    for (Acknowledgement acknowledgement : acknowledgements) {
+      acknowledged.add(acknowledgement.timeNanos, acknowledgement.index);
+      if (changes.get(acknowledgement.index).call().request() instanceof AdminRequest.Rollout) {
+        fenced.add(acknowledgement.timeNanos, acknowledgement.index);
+      }
+    }
+  }
+
+  private static boolean isRollbackOf(Change change, Operation.WatchPoll poll) {
+    return change.call().epoch() > poll.watchEpoch()
+        && change.operation().caller().equals(HistoryReply.REGISTRY_CALLER)
+        && change.call().request() instanceof AdminRequest.Rollback rollback
+        && Objects.requireNonNull(rollback.deployments()).contains(poll.deployment());
   }
 
   void check() {

@@ -1,5 +1,7 @@
 package dev.genlock.harness.history;
 
+import dev.genlock.core.image.PromotionWatch;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.HistoryReply;
 import java.util.HashMap;
@@ -11,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each rollback by the registry undid a promotion whose watch no later command had
- * ended, and whose routes were read. The other checkers treat it as any rollback.
+ * ended, and whose routes were read. The other checkers treat it as any rollback. Without faults, a
+ * watch that allows no missing value must fire after a read of one.
  */
 final class WatchChecker {
+  /** The time in which a client learns of a watch, and in which its counts arrive. */
+  private static final long DELAY_NANOS = 5_000_000_000L;
+
   private final History history;
   private final RouteTimeline timeline;
   private final Consumer<Violation> report;
@@ -25,6 +31,51 @@ final class WatchChecker {
   }
 
   void check() {
+    checkRollbacks();
+    for (Operation operation : history.operations()) {
+      if (operation.call() instanceof Operation.WatchPoll poll
+          && (poll.state() == PromotionWatch.State.PASSED
+              || poll.state() == PromotionWatch.State.UNREAD)
+          && timeline.getChanges().stream()
+              .anyMatch(
+                  change ->
+                      change.call().epoch() == poll.watchEpoch()
+                          && mustFire(change, poll.deployment()))) {
+        report.accept(
+            new Violation(Violation.Promise.WATCH, "the watch ignored a missing value", operation));
+      }
+    }
+  }
+
+  private boolean mustFire(RouteTimeline.Change change, String deployment) {
+    if (!(change.call().request() instanceof AdminRequest.Promotion promotion)
+        || !Objects.equals(promotion.maxMissingFraction(), 0.0)) {
+      return false;
+    }
+    long startNanos = change.operation().invokeNanos();
+    long endNanos = startNanos + Objects.requireNonNull(promotion.watch()).toNanos();
+    Set<String> watchedIds = change.after().getDeployment(deployment).watchedIds();
+    return history.operations().stream()
+            .anyMatch(
+                period ->
+                    period.call() instanceof Operation.QuietPeriod
+                        && period.invokeNanos() <= startNanos
+                        && endNanos <= period.completeNanos())
+        && history.operations().stream()
+            .anyMatch(
+                operation ->
+                    operation.call() instanceof Operation.Read read
+                        && read.deployment().equals(deployment)
+                        && watchedIds.contains(read.manifestId())
+                        && history.isBefore(
+                            change.operation().completeNanos() + DELAY_NANOS,
+                            operation.invokeNanos())
+                        && history.isBefore(operation.completeNanos() + DELAY_NANOS, endNanos)
+                        && read.rows().stream()
+                            .anyMatch(row -> row.status() != FeatureStatus.PRESENT));
+  }
+
+  private void checkRollbacks() {
     Map<String, RouteTimeline.Change> lastPromotions = new HashMap<>();
     for (RouteTimeline.Change change : timeline.getChanges()) {
       if (change.operation().caller().equals(HistoryReply.REGISTRY_CALLER)

@@ -101,7 +101,8 @@ final class Operator implements Actor {
 
   /**
    * Looks up every generation, then takes a new one through backfill, promotion and rollback. Then
-   * it stops that generation while it is the rollback target, and requests a rollback to it.
+   * it stops that generation while it is the rollback target, and requests a rollback to it. Last,
+   * a watch must fire.
    */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
@@ -121,6 +122,10 @@ final class Operator implements Actor {
         .thenCompose(_ -> promoteManifest(deployments, manifests.getFirst(), ANY_COVERAGE))
         .thenCompose(_ -> caller.callAdmin(new CreateManifest(List.of(feature), false)))
         .thenCompose(manifest -> rollOutAndBack(deployments, manifest.orElseThrow(), view))
+        .thenCompose(
+            _ ->
+                new WatchedDeployment(caller, deployments.getFirst(), schema.getInitialFeatures())
+                    .runFailingWatch(manifests.getFirst(), new Reader(caller, schema, settings)))
         .thenAccept(_ -> {});
   }
 

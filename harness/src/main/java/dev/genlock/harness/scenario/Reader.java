@@ -91,6 +91,15 @@ final class Reader implements Actor {
         : readVectors(models.getFirst(), List.of(key), List.of(key));
   }
 
+  /** Opens {@code manifest}, and reads a key that nobody writes through it. */
+  CompletableFuture<Void> readAbsentKey(String deployment, Manifest manifest) {
+    CompletableFuture<Void> opened =
+        models.isEmpty()
+            ? openModel(deployment, manifest)
+            : CompletableFuture.completedFuture(null);
+    return opened.thenCompose(_ -> readKey(settings.keyCount() + FINAL_KEY_COUNT));
+  }
+
   /** Makes this reader open a manifest soon. */
   void announceRoute(RouteKey key) {
     if (!unopenedRoutes.contains(key)) {

@@ -1,9 +1,12 @@
 package dev.genlock.harness.scenario;
 
+import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.history.Operation;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.protocol.admin.WatchStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,9 @@ final class WatchedDeployment {
 
   /** About half of the watches should find too many missing values. */
   private static final List<Double> MAX_MISSING_FRACTIONS = List.of(0.0, 0.0, 0.3, 0.99);
+
+  private static final Duration FAILING_WATCH_DURATION = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
 
   private final Caller caller;
   private final String name;
@@ -61,6 +67,51 @@ final class WatchedDeployment {
         timeout);
   }
 
+  /** Watches a new model of the active {@code manifest}, whose reads must roll it back. */
+  CompletableFuture<?> runFailingWatch(Manifest manifest, Reader reader) {
+    AdminRequest.Promotion promotion =
+        new AdminRequest.PromoteDeployments(
+            Map.of(name, manifest.id()),
+            0.0,
+            "failing-" + caller.clock().getAsLong(),
+            FAILING_WATCH_DURATION,
+            0.0);
+    return callPromotion(promotion, AdminOptions.DEFAULT_TIMEOUT)
+        .thenCompose(
+            _ ->
+                caller.repeatUntil(
+                    () ->
+                        reader
+                            .readAbsentKey(name, manifest)
+                            .thenCompose(_ -> caller.delayRandomly(POLL_INTERVAL))
+                            .thenCompose(_ -> pollStatus())
+                            .thenApply(status -> !isWatched(status))))
+        .thenCompose(_ -> recordRollbacks());
+  }
+
+  /** Yields the deployment's status, and records the state of its watch. */
+  private CompletableFuture<StatusReply.Deployment> pollStatus() {
+    long invokeNanos = caller.clock().getAsLong();
+    return caller
+        .callUnrecorded(new AdminRequest.GetStatus(List.of(), List.of(), List.of(name)))
+        .thenApply(
+            status -> {
+              StatusReply.Deployment deployment = status.deployments().getFirst();
+              WatchStatus watch = deployment.watch();
+              if (watch != null) {
+                caller.recordCall(
+                    invokeNanos,
+                    new Operation.WatchPoll(name, watch.epoch(), watch.resolveState()),
+                    null);
+              }
+              return deployment;
+            });
+  }
+
+  private static boolean isWatched(StatusReply.Deployment deployment) {
+    return deployment.watch() != null && deployment.watch().state().isActive();
+  }
+
   /** Records the automatic rollbacks since the last call. */
   CompletableFuture<?> recordRollbacks() {
     if (invokeNanosByEpoch.isEmpty()) {
@@ -83,8 +134,11 @@ final class WatchedDeployment {
               // time.
               return epochs.isEmpty()
                   ? CompletableFuture.completedFuture(null)
-                  : caller
-                      .callUnrecorded(new AdminRequest.CreateManifest(initialFeatures, false))
+                  : pollStatus()
+                      .thenCompose(
+                          _ ->
+                              caller.callUnrecorded(
+                                  new AdminRequest.CreateManifest(initialFeatures, false)))
                       .thenRun(() -> epochs.forEach(this::recordRollback));
             });
   }
@@ -98,19 +152,16 @@ final class WatchedDeployment {
 
   /** Yields true if no watch is active. */
   private CompletableFuture<Boolean> revokeIfWatched() {
-    return caller
-        .callUnrecorded(new AdminRequest.GetStatus(List.of(), List.of(), List.of(name)))
+    return pollStatus()
         .thenCompose(
-            status -> {
-              StatusReply.Deployment deployment = status.deployments().getFirst();
-              return deployment.watch() == null || !deployment.watch().state().isActive()
-                  ? CompletableFuture.completedFuture(true)
-                  : caller
-                      .callAdmin(
-                          new AdminRequest.RevokeManifest(
-                              deployment.manifests().getLast().id(), List.of(name), true))
-                      .thenApply(_ -> false);
-            });
+            deployment ->
+                !isWatched(deployment)
+                    ? CompletableFuture.completedFuture(true)
+                    : caller
+                        .callAdmin(
+                            new AdminRequest.RevokeManifest(
+                                deployment.manifests().getLast().id(), List.of(name), true))
+                        .thenApply(_ -> false));
   }
 
   private CompletableFuture<?> callPromotion(AdminRequest.Promotion promotion, Duration timeout) {

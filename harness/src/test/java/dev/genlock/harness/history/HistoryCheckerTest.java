@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.harness.history.Operation.Admin;
@@ -398,6 +399,50 @@ class HistoryCheckerTest {
     read(readSeconds, readSeconds, "either", readEpoch, missing());
 
     assertThat(check().contains(Promise.WATCH)).isEqualTo(isReported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, old, false", "11, old, true", "11, new, false"})
+  void modelPollObeysTheFence(long pollSeconds, String manifestId, boolean isReported) {
+    promote(5, 20, "new");
+    add(pollSeconds, pollSeconds + 1, new Operation.ModelPoll("eta", manifestId, null), null);
+
+    assertThat(check().contains(Promise.P5)).isEqualTo(isReported);
+  }
+
+  @Test
+  void watchThatShowsItsRollbackStartsTheFence() {
+    change(
+        4,
+        20,
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", "either"), null, null, Duration.ofSeconds(9), 0.1));
+    read(6, 7, "either", 20, missing());
+    Admin rollback =
+        new Admin(new AdminRequest.Rollback(DEPLOYMENTS, null, null, false), 30, List.of(), null);
+    operations.add(
+        new Operation(
+            HistoryReply.REGISTRY_CALLER, 4_000_000_000L, 60_000_000_000L, rollback, null));
+    read(20, 21, "either", 20, missing());
+    assertThat(check()).isEmpty();
+
+    add(9, 10, new Operation.WatchPoll("eta", 20, PromotionWatch.State.ROLLED_BACK), null);
+    assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void reportsWatchThatIgnoresAMissingValueWithoutAFault() {
+    change(
+        4,
+        20,
+        new AdminRequest.PromoteDeployments(
+            Map.of("eta", "either"), null, null, Duration.ofSeconds(30), 0.0));
+    read(15, 16, "either", 20, missing());
+    add(40, 41, new Operation.WatchPoll("eta", 20, PromotionWatch.State.PASSED), null);
+    assertThat(check()).isEmpty();
+
+    add(2, 50, new QuietPeriod(), null);
+    assertThat(check()).containsExactly(Promise.WATCH);
   }
 
   @Test
