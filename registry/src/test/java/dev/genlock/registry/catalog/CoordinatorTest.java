@@ -231,8 +231,6 @@ class CoordinatorTest extends CatalogFixture {
     assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(2));
   }
 
-  
-
   @Test
   void refusedErasureStaysRefusedUnderItsKey() {
     AdminRequest.Erase erasure = new AdminRequest.Erase(Map.of("rider", List.of("7")));
