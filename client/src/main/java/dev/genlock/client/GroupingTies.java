@@ -45,11 +45,11 @@ final class GroupingTies {
     for (RowBlockReader row = copies.createReader(); row.next(); ) {
       int offset = row.getRowOffset();
       Integer previous = previousOffsets.put(ByteBuffer.wrap(RowTies.encodeIdentity(row)), offset);
-      if (previous == null) {
-        continue;
-      } else if (collisions.areDifferentEvents(block, offset, block, previous)) {
+      if (previous != null && collisions.areDifferentEvents(block, offset, block, previous)) {
         throw collisions.createRefusal(block, offset);
-      } else if (RowHeader.isTombstone(block, previous) && movedIds.contains(getTimeAndId(row))) {
+      } else if (previous != null
+          && RowHeader.isTombstone(block, previous)
+          && movedIds.contains(getTimeAndId(row))) {
         appendEarlierRetraction(result, row, previous);
       }
     }
