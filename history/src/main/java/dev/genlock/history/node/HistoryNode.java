@@ -56,6 +56,9 @@ public final class HistoryNode implements AutoCloseable {
     feed = new ClusterFeed(client);
     HistoryMetrics metrics = new HistoryMetrics(meters);
     ClientReply.Sources sources = feed.describeSources(Long.MAX_VALUE);
+    // Opening the writer fences the running node, so whatever the registry may refuse comes first.
+    checkLocation(output);
+    var _ = feed.callAdmin(new AdminRequest.ExportErasures());
     writer =
         HistoryWriter.open(new HistoryDirectory(output), sources.clusterId(), sources.timeMicros());
     catalog = new SourceCatalog(writer);
@@ -75,9 +78,9 @@ public final class HistoryNode implements AutoCloseable {
       GenlockClient client, DataLocation output, URI url, MeterRegistry meters) {
     try {
       HistoryNode node = new HistoryNode(client, output, url, meters);
-      node.reporter.sendReport();
-      node.followErasures();
-      node.followSources();
+      repeatUntilAvailable(node.reporter::sendReport);
+      repeatUntilAvailable(node::followErasures);
+      repeatUntilAvailable(node::followSources);
       node.startTasks();
       Gauge.builder(
               "genlock.history.lag.seconds", () -> node.reporter.computeLag().toMillis() / 1000.0)
@@ -86,6 +89,33 @@ public final class HistoryNode implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE, "cannot write the history to " + output + ": " + e, e);
+    }
+  }
+
+  private void checkLocation(DataLocation output) throws InterruptedException {
+    try {
+      feed.callAdmin(new AdminRequest.GetHistoryNode()).checkSuccessor(output.toString());
+    } catch (GenlockException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
+  /** A node that has fenced its predecessor waits for the cluster, or nothing would record. */
+  private static void repeatUntilAvailable(TaskRunner.Step step)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        step.run();
+        return;
+      } catch (GenlockException e) {
+        if (!e.getCode().isRetryable()) {
+          throw e;
+        }
+        LOG.warn("Cannot start yet: {}", e.getMessage());
+        Thread.sleep(REPORT_INTERVAL);
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+
 /**
  * The cluster's history node.
  *
@@ -10,4 +13,14 @@ package dev.genlock.protocol.admin;
 public record HistoryNodeReply(String location, String url, long purgedErasureEpoch) {
   /** Its name in {@code node remove}, and among the nodes that an erasure waits for. */
   public static final String NODE_ID = "history";
+
+  /** Throws CONFLICT unless a node that writes to {@code otherLocation} may replace this one. */
+  public void checkSuccessor(String otherLocation) {
+    if (!location.equals(otherLocation)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the cluster's history is in %s, not %s; to change that, stop its node and run 'genlock node remove %s'"
+              .formatted(location, otherLocation, NODE_ID));
+    }
+  }
 }

@@ -110,11 +110,8 @@ final class HistoryNodeMonitor {
           "add node",
           HistoryNodeReply.NODE_ID + " at " + node.location(),
           List.of(HistoryNodeReply.NODE_ID));
-    } else if (!known.location().equals(node.location())) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "the cluster's history is in %s, not %s; to change that, stop its node and run 'genlock node remove %s'"
-              .formatted(known.location(), node.location(), HistoryNodeReply.NODE_ID));
+    } else {
+      known.checkSuccessor(node.location());
     }
     editor.historyNode = node;
   }
