@@ -434,10 +434,10 @@ final class HistoryScenario implements AutoCloseable {
                   values.clear();
                 }
                 long ageMicros = label.timeMicros - eventMicros;
-                values.add(
-                    ageMicros > 3_000_000
-                        ? "NOT_FOUND"
-                        : ageMicros > 2_000_000 ? "STALE" : eventMicros.toString());
+                values.add(ageMicros > 2_000_000 ? "STALE" : eventMicros.toString());
+                if (ageMicros > 6_000_000) {
+                  values.add("NOT_FOUND");
+                }
               });
       return values;
     }

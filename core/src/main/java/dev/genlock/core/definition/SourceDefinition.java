@@ -221,6 +221,15 @@ public record SourceDefinition(
         : nowMicros - TimeUnit.MICROSECONDS.convert(retention);
   }
 
+  /**
+   * Returns how often a shard looks for expired rows, which then take at most an eighth as much
+   * memory as the others. The source must have a retention.
+   */
+  public long computeExpiryScanIntervalNanos() {
+    long nanos = TimeUnit.NANOSECONDS.convert(Objects.requireNonNull(retention)) / 8;
+    return Math.max(TimeUnit.SECONDS.toNanos(1), Math.min(nanos, TimeUnit.HOURS.toNanos(1)));
+  }
+
   /** Returns the index of the column named {@code columnName}, or -1. */
   public int findColumnIndex(String columnName) {
     for (int i = 0; i < columns.size(); i++) {

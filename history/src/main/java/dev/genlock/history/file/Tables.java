@@ -7,6 +7,9 @@ public final class Tables {
   /** Manifests as JSON, tagged with the hash code of their id. */
   public static final String MANIFESTS = "manifests";
 
+  /** The table id of a removal whose key an erasure has taken out. */
+  public static final int ERASED_REMOVAL_TABLE_ID = 0;
+
   private Tables() {}
 
   /** The logged reads of a deployment, each tagged with the hash code of its request id. */
@@ -28,7 +31,8 @@ public final class Tables {
 
   /**
    * Row blocks. The tag is the id of a {@link Segment} and the time that of the commit; or the tag
-   * is the negated id, and the rows come from the segment's scan.
+   * is the negated id, and the rows come from the segment's scan. An empty row is the removal of
+   * the key's row.
    */
   public static String getRowTable(int sourceId) {
     return "rows-" + sourceId;

@@ -111,6 +111,10 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
       byte[] bytes = block.bytes();
       rows.clear();
       for (RowBlockReader row = new RowBlockReader(bytes); row.next(); ) {
+        if (row.getRowLength() == 0) {
+          appendRemoval(source, keyCodec, row, rows);
+          continue;
+        }
         Erasure erasure = erasures.findErasure(source, keyCodec, row);
         byte[] replacement;
         if (erasure != null
@@ -138,5 +142,20 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
       }
     }
     return kept;
+  }
+
+  /**
+   * Takes an erased key out of a removal whatever its time, because the erasure's own removal comes
+   * after it. The rest stays, because it may be the expiry of a row that was written later.
+   */
+  private void appendRemoval(
+      SourceDefinition source, KeyCodec keyCodec, RowBlockReader row, RowBlockWriter output) {
+    byte[] key = Arrays.copyOfRange(row.getBuffer(), row.getKeyOffset(), row.getRowOffset());
+    if (row.getTableId() != Tables.ERASED_REMOVAL_TABLE_ID
+        && isErased(source.entities(), keyCodec, key)) {
+      output.append(Tables.ERASED_REMOVAL_TABLE_ID, key, 0, 0, key, 0, 0);
+    } else {
+      output.append(row.getTableId(), row);
+    }
   }
 }

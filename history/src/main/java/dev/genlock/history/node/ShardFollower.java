@@ -189,12 +189,14 @@ final class ShardFollower {
     Map<Integer, RowBlockWriter> rowsBySource = new HashMap<>();
     RowBlockWriter rows = null;
     int tableId = 0;
-    for (RowBlockReader row = new RowBlockReader(commit.rows()); row.next(); ) {
-      if (rows == null || tableId != row.getTableId()) {
-        tableId = row.getTableId();
-        rows = rowsBySource.computeIfAbsent(tableId, _ -> new RowBlockWriter());
+    for (byte[] block : List.of(commit.removedKeys(), commit.rows())) {
+      for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+        if (rows == null || tableId != row.getTableId()) {
+          tableId = row.getTableId();
+          rows = rowsBySource.computeIfAbsent(tableId, _ -> new RowBlockWriter());
+        }
+        rows.append(tableId, row);
       }
-      rows.append(tableId, row);
     }
     // A source that was created and retired while no node ran has no known definition.
     rowsBySource.keySet().removeIf(sourceId -> !sources.containsKey(sourceId));
@@ -247,7 +249,8 @@ final class ShardFollower {
               segment.streamId(),
               segment.startMicros(),
               changes.versionIds().getOrDefault(sourceId, sourceId),
-              timeMicros));
+              timeMicros,
+              segment.hasRemovals()));
     }
   }
 

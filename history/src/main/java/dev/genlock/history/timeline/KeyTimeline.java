@@ -4,6 +4,7 @@ import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.Segment;
 import java.util.ArrayList;
@@ -96,6 +97,8 @@ public final class KeyTimeline {
     }
     List<RowVersion> versions = rows.versions;
     versions.add(version);
+    rows.hasRemovalInScan |=
+        version.isRemoval() && version.timeMicros() <= rows.span.segment().scanEndMicros();
     int index = query.hasEvents() ? 0 : findUnneededIndex(versions);
     return estimateBytes(version) - (index > 0 ? estimateBytes(versions.remove(index)) : 0);
   }
@@ -129,9 +132,12 @@ public final class KeyTimeline {
     return index >= 0 && times.get(index) >= minMicros;
   }
 
-  void finish(List<LostPeriod> lostPeriods) {
+  /** {@code erasedRemovalTimes} are by segment id. */
+  void finish(List<LostPeriod> lostPeriods, Map<Integer, List<Long>> erasedRemovalTimes) {
     for (SpanRows rows : rowsBySegmentId.values()) {
       rows.lostPeriods = lostPeriods;
+      rows.erasedRemovalTimes =
+          erasedRemovalTimes.getOrDefault(rows.span.segment().id(), List.of());
       rows.finish(query.hasEvents());
     }
   }
@@ -145,9 +151,31 @@ public final class KeyTimeline {
   public byte @Nullable [] findRow(long timeMicros) {
     SpanRows rows = findRows(timeMicros);
     RowVersion version = rows == null ? null : rows.findVersion(timeMicros);
-    return version != null
-        ? version.row()
-        : rows != null && rows.isKnown(timeMicros) ? null : UNKNOWN_ROW;
+    if (rows == null || version == null) {
+      return rows != null && rows.isKnown(timeMicros) ? null : UNKNOWN_ROW;
+    }
+    return version.isRemoval() ? null : resolveExpiry(rows, version, timeMicros);
+  }
+
+  /** A store serves an expired row until it removes it, which only some records tell. */
+  private byte @Nullable [] resolveExpiry(SpanRows rows, RowVersion version, long timeMicros) {
+    byte[] row = version.row();
+    long expiryMicros = RowTrailer.getExpiryMicros(row, 0, row.length);
+    if (RowHeader.isTombstone(row, 0)
+        || expiryMicros >= query.source().computeExpiredBeforeMicros(timeMicros)) {
+      return row;
+    }
+    if (!rows.span.segment().hasRemovals()) {
+      return RemovalSchedule.isRemoved(query.source().definition(), expiryMicros, timeMicros)
+          ? null
+          : UNKNOWN_ROW;
+    }
+    int index = SortedLists.findLastIndex(rows.erasedRemovalTimes, Long::longValue, timeMicros);
+    long removalMicros = index < 0 ? Long.MIN_VALUE : rows.erasedRemovalTimes.get(index);
+    return removalMicros > version.timeMicros()
+            && expiryMicros < query.source().computeExpiredBeforeMicros(removalMicros)
+        ? UNKNOWN_ROW
+        : row;
   }
 
   /**
@@ -216,12 +244,16 @@ public final class KeyTimeline {
     }
     long removedBeforeMicros =
         query.source().computeExpiredBeforeMicros(scanEndMicros - LeaseTimes.FENCE_NANOS / 1000);
-    return query.hasEvents()
-        ? removedBeforeMicros != Long.MIN_VALUE
-            && timeMicros - removedBeforeMicros < query.lookbackMicros()
-        : rows.findVersion(timeMicros) == null
-            && removedBeforeMicros
-                > query.source().definition().computeRetentionFloorMicros(timeMicros);
+    if (query.hasEvents()) {
+      return removedBeforeMicros != Long.MIN_VALUE
+          && timeMicros - removedBeforeMicros < query.lookbackMicros();
+    }
+    RowVersion version = rows.findVersion(timeMicros);
+    // A row that was written in a gap had not expired when the gap began.
+    long recordedMicros = Math.min(timeMicros, rows.span.endMicros());
+    return (version == null || (version.isRemoval() && timeMicros > recordedMicros))
+        && removedBeforeMicros
+            > query.source().definition().computeRetentionFloorMicros(recordedMicros);
   }
 
   private @Nullable SpanRows getRows(int spanIndex) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 
 /**
- * A recorded row or tombstone.
+ * A recorded row or tombstone, or the removal of one.
  *
  * @param timeMicros when it was committed, or {@code Long.MIN_VALUE} if a scan found it
  * @param key its row key, which for an event includes the event's time and id
@@ -29,6 +29,10 @@ public record RowVersion(long timeMicros, byte[] key, byte[] row) {
 
   private int getIdOffset() {
     return EventKey.getIdOffset(key, 0, key.length);
+  }
+
+  boolean isRemoval() {
+    return row.length == 0;
   }
 
   boolean precedes(RowVersion other) {

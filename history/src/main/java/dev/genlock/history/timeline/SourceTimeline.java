@@ -47,6 +47,7 @@ public final class SourceTimeline {
   private final Map<List<Integer>, List<Span>> spansByStreamIds = new HashMap<>();
   private final Map<ByteBuffer, KeyTimeline> keys = new HashMap<>();
   private final Map<Integer, List<WatermarkSample>> samplesByVersionId = new HashMap<>();
+  private final Map<Integer, List<Long>> erasedRemovalTimes = new HashMap<>();
   private final List<LostPeriod> lostPeriods = new ArrayList<>();
   private final List<String> lostFileNames = new ArrayList<>();
   private List<TableFile> lostWatermarkFiles = List.of();
@@ -135,7 +136,7 @@ public final class SourceTimeline {
     readTable(Tables.getRowTable(query.source.id()), firstMicros, lastMicros, this::addRows)
         .forEach(
             file -> lostPeriods.add(new LostPeriod(file.minMicros(), file.maxMicros(), false)));
-    keys.values().forEach(key -> key.finish(lostPeriods));
+    keys.values().forEach(key -> key.finish(lostPeriods, erasedRemovalTimes));
     if (query.hasEvents() && !keys.isEmpty()) {
       readWatermarks();
     }
@@ -154,6 +155,10 @@ public final class SourceTimeline {
   private void addRows(Block block) {
     byte[] bytes = block.bytes();
     for (RowBlockReader row = new RowBlockReader(bytes); row.next(); rowCount++) {
+      if (row.getTableId() == Tables.ERASED_REMOVAL_TABLE_ID) {
+        addErasedRemoval(block);
+        continue;
+      }
       int length = EventKey.getEntityKeyLength(bytes, row.getKeyOffset(), row.getKeyLength());
       KeyTimeline key = keys.get(ByteBuffer.wrap(bytes, row.getKeyOffset(), length));
       if (key != null) {
@@ -163,6 +168,14 @@ public final class SourceTimeline {
                 row,
                 Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getKeyOffset() + length)));
       }
+    }
+  }
+
+  private void addErasedRemoval(Block block) {
+    List<Long> times = erasedRemovalTimes.computeIfAbsent(block.tag(), _ -> new ArrayList<>());
+    if (times.isEmpty() || times.getLast() != block.timeMicros()) {
+      addHeapBytes(HEAP_BYTES_PER_LOOKUP);
+      times.add(block.timeMicros());
     }
   }
 

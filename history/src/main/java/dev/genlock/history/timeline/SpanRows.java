@@ -26,6 +26,12 @@ final class SpanRows {
   /** The lost files of the source. */
   List<LostPeriod> lostPeriods = List.of();
 
+  /** The sorted times of the segment's removals whose keys were erased. */
+  List<Long> erasedRemovalTimes = List.of();
+
+  /** If so, the scan may have missed the first row, or found a later one. */
+  boolean hasRemovalInScan;
+
   private List<RowVersion> scanned = List.of();
 
   SpanRows(Span span) {
@@ -40,6 +46,10 @@ final class SpanRows {
   }
 
   void finish(boolean hasEvents) {
+    if (hasRemovalInScan) {
+      scanned = List.of();
+      knownSinceMicros = versions.getFirst().timeMicros();
+    }
     List<RowVersion> all = new ArrayList<>(span.segment().isScanned() ? scanned : List.of());
     all.addAll(versions);
     if (hasEvents) {
@@ -102,6 +112,7 @@ final class SpanRows {
         rows.put(ByteBuffer.wrap(version.key()), ByteBuffer.wrap(version.row()));
       }
     }
+    rows.values().removeIf(row -> !row.hasRemaining());
     return rows;
   }
 }

@@ -15,7 +15,7 @@ class FileJobsTest {
     AtomicInteger endedCount = new AtomicInteger();
     FileJobs jobs = new FileJobs();
     jobs.startJob(
-        Long.MAX_VALUE,
+        1000,
         () -> {
           throw new IOException("unreadable");
         });

@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,11 +167,36 @@ class FileMaintainerTest {
         .containsExactly(ROWS, "segments-1", "segments-1");
   }
 
+  @Test
+  void purgeTakesTheKeyOutOfARemovalWhichMayBeThatOfALaterRow() throws Exception {
+    commitRow(ERASED_KEY, 10);
+    commitBytes(ERASED_KEY, ERASURE_MICROS + 1, new byte[0]);
+    eraseKey();
+    for (DataLocation file : writer.directory.listTableFiles()) {
+      Block.decodeAll(
+          file.readBytes(),
+          block ->
+              assertThat(HexFormat.of().formatHex(block.bytes()))
+                  .doesNotContain(HexFormat.of().formatHex(KeyCodec.encodeInt64(ERASED_KEY))));
+    }
+
+    commitRow(ERASED_KEY, 600);
+    commitBytes(ERASED_KEY, 5_000_000, new byte[0]);
+    eraseKey(8);
+
+    assertThat(findRows(ERASED_KEY, 599, 600, 4_999_999, 5_000_000))
+        .containsExactly(ABSENT, 600L, 600L, UNKNOWN);
+  }
+
   private void eraseKey() throws IOException, InterruptedException {
+    eraseKey(7);
+  }
+
+  private void eraseKey(long epoch) throws IOException, InterruptedException {
     byte[] hashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
     byte[] digest = new ErasureHasher(hashKey).computeDigest("item", ERASED_KEY);
     maintainer.maintainFiles(
-        List.of(new Erasure(1, 7, ERASURE_MICROS, "item", hashKey, digest, true, false)));
+        List.of(new Erasure(1, epoch, ERASURE_MICROS, "item", hashKey, digest, true, false)));
   }
 
   private Path commitRow(long id, long micros) throws IOException {

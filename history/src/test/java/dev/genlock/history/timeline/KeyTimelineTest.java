@@ -7,6 +7,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -17,7 +18,9 @@ import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.Segment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +101,48 @@ class KeyTimelineTest {
   }
 
   @Test
+  void anExpiredRowIsServedUntilItsRemoval() {
+    KeyTimeline timeline =
+        createTimeline(
+            createSource(SOURCE.withRetention(Duration.ofSeconds(1))),
+            new Segment(2, 2, 300, 1, 350),
+            0,
+            createBlock(1, 110, createRow(-60_000_000)),
+            createBlock(1, 150, new byte[0]));
+
+    assertThat(timeline.findRow(149)).isEqualTo(createRow(-60_000_000));
+    assertThat(List.of(150L, 250L, 310L)).map(timeline::findRow).containsOnlyNulls();
+  }
+
+  @Test
+  void aRemovalDuringAScanHidesTheTimeBeforeIt() {
+    Block removal = createBlock(2, 330, new byte[0]);
+
+    assertThat(findRows(2, 0, removal).subList(4, 6)).containsExactly(UNKNOWN, ABSENT);
+    assertThat(findRows(2, 0, createCommit(2, 320, 20), removal).subList(4, 6))
+        .containsExactly(UNKNOWN, ABSENT);
+    assertThat(findRows(2, 0, removal, createCommit(2, 340, 20), createScan(2, 20)).subList(4, 6))
+        .containsExactly(UNKNOWN, 20L);
+  }
+
+  @Test
+  void withoutRecordedRemovalsAnExpiredRowIsUnknownUntilItsScanIsOver() {
+    HistoryIndex.Source expiring = createSource(SOURCE.withRetention(Duration.ofSeconds(1)));
+    Segment segment = new Segment(2, 2, 300, 1, 300, false);
+    Block recent = createBlock(2, 305, createRow(-2_000_000));
+    Block old = createBlock(2, 305, createRow(-60_000_000));
+
+    assertThat(createTimeline(expiring, segment, 0, recent).findRow(310))
+        .isSameAs(KeyTimeline.UNKNOWN_ROW);
+    assertThat(createTimeline(expiring, segment, 0, old).findRow(310)).isNull();
+    assertThat(
+            createTimeline(createSource(SOURCE).withExpiredBeforeMicros(0L), segment, 0, old)
+                .findRow(310))
+        .as("after the retention was lengthened")
+        .isSameAs(KeyTimeline.UNKNOWN_ROW);
+  }
+
+  @Test
   void aCommitIsInProgressForAtMostAMinute() {
     KeyTimeline timeline = createTimeline(null, 1, 0, createCommit(2, 399, 20));
     assertThat(timeline.listChangeTimes(59_000_000, 59_000_001)).hasSize(1);
@@ -156,7 +201,7 @@ class KeyTimelineTest {
       row.next();
       timeline.addRow(block, row, KEY);
     }
-    timeline.finish(List.of());
+    timeline.finish(List.of(), Map.of());
     return timeline;
   }
 
@@ -179,8 +224,20 @@ class KeyTimelineTest {
   private static Block createCommit(int segmentId, long commitMicros, long eventMicros) {
     RowWriter row = new RowWriter(RowLayout.of(SOURCE));
     int length = row.writeTombstone(eventMicros, eventMicros);
+    return createBlock(segmentId, commitMicros, Arrays.copyOf(row.getBuffer(), length));
+  }
+
+  private static byte[] createRow(long eventMicros) {
+    RowWriter row = new RowWriter(RowLayout.of(SOURCE));
+    row.begin(eventMicros, eventMicros);
+    row.setMissing(0, FeatureStatus.NULL);
+    int length = row.finish();
+    return Arrays.copyOf(row.getBuffer(), length);
+  }
+
+  private static Block createBlock(int segmentId, long commitMicros, byte[] row) {
     RowBlockWriter rows = new RowBlockWriter();
-    rows.append(1, KEY, 0, KEY.length, row.getBuffer(), 0, length);
+    rows.append(1, KEY, 0, KEY.length, row, 0, row.length);
     return new Block(segmentId, commitMicros, rows.toByteArray());
   }
 }

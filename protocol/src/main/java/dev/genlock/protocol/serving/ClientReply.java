@@ -174,10 +174,13 @@ public record ClientReply(long requestId, Body body) {
   /**
    * What one log entry changed.
    *
-   * @param rows a row block without derived columns. It omits the removals of expiry and erasure.
+   * @param rows a row block without derived columns
+   * @param removedKeys a row block with an empty row for each key whose row expired or was erased
+   *     before {@code rows} were written. It omits events.
    * @param switchedSourceIds the sources whose data version was replaced after those rows
    */
-  public record Commit(long timeMicros, byte[] rows, List<Integer> switchedSourceIds) {}
+  public record Commit(
+      long timeMicros, byte[] rows, byte[] removedKeys, List<Integer> switchedSourceIds) {}
 
   /**
    * The sources of the node's image, and the watermarks of its lease.

@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
@@ -182,11 +183,18 @@ public final class ChangeReader {
   private List<ClientReply.Commit> listCommits(List<LogEntry> entries) {
     List<ClientReply.Commit> commits = new ArrayList<>();
     RowBlockWriter rows = new RowBlockWriter();
+    RowBlockWriter removedKeys = new RowBlockWriter();
     for (LogEntry entry : entries) {
       rows.clear();
+      removedKeys.clear();
       for (RowBlockReader row = entry.readSourceRows(); row.next(); ) {
-        if (TableIds.isServed(row.getTableId()) && row.getRowLength() > 0) {
+        if (!TableIds.isServed(row.getTableId())) {
+          continue;
+        }
+        if (row.getRowLength() > 0) {
           DerivedColumns.appendSourceRow(row, rows);
+        } else if (!mayBeEventSource(row.getTableId())) {
+          removedKeys.append(row.getTableId(), row);
         }
       }
       List<Integer> switchedIds =
@@ -195,13 +203,22 @@ public final class ChangeReader {
               .filter(command -> command.kind() == TableCommand.Kind.SWITCH_VERSION)
               .map(TableCommand::tableId)
               .toList();
-      if (rows.size() > 0 || !switchedIds.isEmpty()) {
+      if (rows.size() > 0 || removedKeys.size() > 0 || !switchedIds.isEmpty()) {
         commits.add(
             new ClientReply.Commit(
-                entry.getTimeMicros() + getDelayMicros(), rows.toByteArray(), switchedIds));
+                entry.getTimeMicros() + getDelayMicros(),
+                rows.toByteArray(),
+                removedKeys.toByteArray(),
+                switchedIds));
       }
     }
     return commits;
+  }
+
+  /** The history node may still know a source that this node has seen retired. */
+  private boolean mayBeEventSource(int sourceId) {
+    SourceGeneration source = context.session.getImage().sources().get(sourceId);
+    return source == null || source.definition().isEventSource();
   }
 
   /** Returns the least time from an entry's creation until a read can return its rows. */

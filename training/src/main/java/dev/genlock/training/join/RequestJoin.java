@@ -81,10 +81,6 @@ final class RequestJoin {
             ViewRows view = inputs.get(index).view();
             FeatureStatus status =
                 view.computeRow(inputs.get(index).sourceRows().get(rowIndex), timeMicros);
-            if (status == FeatureStatus.INCOMPLETE) {
-              // The history lacks the row, whereas an expression would take it for a missing one.
-              return status;
-            }
             for (int column : inputColumns.get(index)) {
               evaluator.setArgument(argument++, status, view.getLayout(), view.getRow(), 0, column);
             }

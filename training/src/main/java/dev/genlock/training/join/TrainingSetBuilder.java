@@ -14,11 +14,13 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.Staleness;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.log.Baseline;
 import dev.genlock.history.timeline.KeyTimeline;
+import dev.genlock.history.timeline.RemovalSchedule;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.SourceFields;
@@ -354,23 +356,35 @@ public final class TrainingSetBuilder {
                   getMaxStalenessMicros.applyAsLong(bindingIndex),
                   firstLookup,
                   rowCount);
-      LongSummaryStatistics gapTimes =
-          IntStream.range(0, rowCount)
-              .filter(row -> KeyTimeline.isUnknownRow(rows.get(row)))
-              .mapToLong(getTimeMicros)
-              .summaryStatistics();
-      if (gapTimes.getCount() > 0) {
-        warnings.add(
-            "%s is INCOMPLETE in %d rows, dated from %s to %s, for which the history of %s has a gap or has not begun"
-                .formatted(
-                    manifest.views().get(bindingIndex).view(),
-                    gapTimes.getCount(),
-                    Timestamps.format(gapTimes.getMin()),
-                    Timestamps.format(gapTimes.getMax()),
-                    source.name()));
-      }
+      warnOfUnknownRows(
+          bindingIndex,
+          rows,
+          getTimeMicros,
+          "the history of %s has a gap or has not begun".formatted(source.name()));
       return rows;
     };
+  }
+
+  private void warnOfUnknownRows(
+      int bindingIndex,
+      List<byte @Nullable []> rows,
+      IntToLongFunction getTimeMicros,
+      String cause) {
+    LongSummaryStatistics times =
+        IntStream.range(0, rows.size())
+            .filter(row -> KeyTimeline.isUnknownRow(rows.get(row)))
+            .mapToLong(getTimeMicros)
+            .summaryStatistics();
+    if (times.getCount() > 0) {
+      warnings.add(
+          "%s is INCOMPLETE in %d rows, dated from %s to %s, for which %s"
+              .formatted(
+                  manifest.views().get(bindingIndex).view(),
+                  times.getCount(),
+                  Timestamps.format(times.getMin()),
+                  Timestamps.format(times.getMax()),
+                  cause));
+    }
   }
 
   private RowFinder readEvents(
@@ -429,11 +443,43 @@ public final class TrainingSetBuilder {
     warnings.addAll(reader.getWarnings());
     historyRowCount += reader.getRowCount();
     index.finish(corrections, correctionHistory.findRevokingCorrections());
-    return (_, firstLookup, rowCount) -> {
+    return (bindingIndex, firstLookup, rowCount) -> {
+      boolean isInput = views.get(bindingIndex).getFeatureNames().isEmpty();
       byte[] @Nullable [] sourceRows = new byte[rowCount][];
-      Arrays.parallelSetAll(sourceRows, row -> index.findRow(firstLookup + row));
-      return Arrays.asList(sourceRows);
+      Arrays.parallelSetAll(
+          sourceRows,
+          row ->
+              applyRetention(
+                  source.definition(),
+                  index.findRow(firstLookup + row),
+                  getTimeMicros.applyAsLong(row),
+                  isInput));
+      List<byte @Nullable []> rows = Arrays.asList(sourceRows);
+      warnOfUnknownRows(
+          bindingIndex,
+          rows,
+          getTimeMicros,
+          "files do not tell whether a store had removed the expired row of " + source.name());
+      return rows;
     };
+  }
+
+  /**
+   * An expired row is STALE until a store removes it. A stored feature has no value either way, but
+   * a request view may give the input a default once it is NOT_FOUND.
+   */
+  private static byte @Nullable [] applyRetention(
+      SourceDefinition source, byte @Nullable [] row, long timeMicros, boolean isInput) {
+    if (row == null || RowHeader.isTombstone(row, 0)) {
+      return row;
+    }
+    long eventMicros = RowHeader.getEventTimeMicros(row, 0);
+    if (eventMicros >= source.computeRetentionFloorMicros(timeMicros)) {
+      return row;
+    }
+    return isInput && !RemovalSchedule.isRemoved(source, eventMicros, timeMicros)
+        ? KeyTimeline.UNKNOWN_ROW
+        : null;
   }
 
   private String createQuery(List<Selection> entitySelections) {

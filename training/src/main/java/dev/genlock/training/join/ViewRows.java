@@ -3,7 +3,6 @@ package dev.genlock.training.join;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.row.FeatureStatus;
-import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.Staleness;
 import dev.genlock.history.timeline.KeyTimeline;
@@ -45,9 +44,7 @@ final class ViewRows {
       row = Objects.requireNonNull(sourceRow);
       return Staleness.getRowStatus(row, 0, maxStalenessMicros, timeMicros);
     }
-    if (sourceRow == null
-        || RowHeader.getEventTimeMicros(sourceRow, 0)
-            < view.source().computeRetentionFloorMicros(timeMicros)) {
+    if (sourceRow == null) {
       return FeatureStatus.NOT_FOUND;
     }
     if (sourceRow != lastSourceRow) {

@@ -26,16 +26,12 @@ import org.jspecify.annotations.Nullable;
  * admits no such row, so one scan that starts after an erasure completes it.
  */
 public final class Sweeper {
-  /** Expired rows then take at most an eighth as much memory as the others. */
-  private static final int SCANS_PER_RETENTION = 8;
-
   /**
    * An archive's removals take memory until it is purged, so each purge should finish most of those
    * that it reads.
    */
   private static final int MAX_CONCURRENT_ERASURE_SCAN_COUNT = 16;
 
-  private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SCAN_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final ShardContext shard;
@@ -78,7 +74,8 @@ public final class Sweeper {
       Duration retention = source == null ? null : source.generation().definition().retention();
       if (source != null
           && retention != null
-          && nowNanos - last.getValue() >= computeScanIntervalNanos(retention)
+          && nowNanos - last.getValue()
+              >= source.generation().definition().computeExpiryScanIntervalNanos()
           && expiryScans.stream()
               .noneMatch(scan -> scan.getVersionId() == source.served().tableId())) {
         last.setValue(nowNanos);
@@ -118,13 +115,6 @@ public final class Sweeper {
       node.entry.addCommand(new TableCommand(TableCommand.Kind.COMPLETE_ERASURES, 0, erasureEpoch));
       erasureEpoch = 0;
     }
-  }
-
-  private static long computeScanIntervalNanos(Duration retention) {
-    return Math.clamp(
-        TimeUnit.NANOSECONDS.convert(retention) / SCANS_PER_RETENTION,
-        MIN_SCAN_INTERVAL_NANOS,
-        MAX_SCAN_INTERVAL_NANOS);
   }
 
   /** The rows of a source that the image lacks leave with its table, which must precede the end. */
