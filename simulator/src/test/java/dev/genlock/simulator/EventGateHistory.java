@@ -45,7 +45,8 @@ final class EventGateHistory extends SourceClusterFixture {
           List.of("customer", "district"),
           List.of("customer", "zone", "district"),
           List.of("zone", "customer"),
-          List.of("customer"));
+          List.of("customer"),
+          List.of("district"));
 
   private enum Producer {
     PUSHES,
@@ -75,6 +76,7 @@ final class EventGateHistory extends SourceClusterFixture {
   private long nextOffset;
   private int deploymentCount;
   private boolean isFeeding;
+  private Instant promisedUntil = Instant.MIN;
 
   EventGateHistory(int seed) {
     random = new SplittableRandom(seed);
@@ -176,7 +178,8 @@ final class EventGateHistory extends SourceClusterFixture {
   /** Writes the present state of an event to {@code recipient}, and sometimes to the other too. */
   private void deliverChange(Generation recipient, int number) {
     nextOffset++;
-    for (Generation generation : random.nextBoolean() ? generations : List.of(recipient)) {
+    boolean writesBoth = random.nextBoolean() || !getNow().isAfter(promisedUntil);
+    for (Generation generation : writesBoth ? generations : List.of(recipient)) {
       steps.add(
           "%s %d of %s in %d"
               .formatted(
@@ -337,6 +340,9 @@ final class EventGateHistory extends SourceClusterFixture {
       String since = declaration.group(1);
       String until = declaration.group(2);
       runForMillis(100);
+      if (!until.equals("now") && Instant.parse(until).isAfter(promisedUntil)) {
+        promisedUntil = Instant.parse(until);
+      }
       callAdmin(
           new AdminRequest.DeclareComplete(
               List.of("events@" + target.number),

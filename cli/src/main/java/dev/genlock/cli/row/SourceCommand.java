@@ -130,7 +130,8 @@ public final class SourceCommand {
         names = "--until",
         paramLabel = "TIME",
         required = true,
-        description = "An RFC 3339 time that is not in the future, or 'now'.")
+        description =
+            "An RFC 3339 time, or 'now'. It may lie ahead only if a refusal prints such a time.")
     private String until;
 
     @Option(

@@ -135,6 +135,7 @@ final class ContinuityStep implements CatalogStep {
         Release3Gaps.findLastGap(old, maxLagMicros, comparedNumbers),
         getLong(deliveries, "retentionChangeMicros"),
         NONE,
+        0,
         List.of(),
         historyMicros == 0 ? baseline.snapshotMicros() : historyMicros,
         getLong(deliveries, "directWriteMicros"),

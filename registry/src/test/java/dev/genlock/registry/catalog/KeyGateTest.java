@@ -10,6 +10,7 @@ import static dev.genlock.core.error.RefusalReason.KEYS_NOT_COMPARABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -324,7 +325,7 @@ class KeyGateTest extends ContinuityFixture {
   }
 
   @Test
-  void pushesBesideOtherEntitiesNeedARecentDeclaration() {
+  void pushesBesideOtherEntitiesNeedADeclarationThatReachesThem() {
     deploy("never", "never");
     applyOtherEntities();
     Runnable pushBoth = () -> List.of(2, 1).forEach(this::push);
@@ -332,6 +333,13 @@ class KeyGateTest extends ContinuityFixture {
     assertNotMaintained(KEYS_NOT_COMPARABLE, "declare-complete");
 
     declareComplete();
+    repeatEveryMinute(2, pushBoth);
+    Instant until = getNow().plus(MINUTE.multipliedBy(5));
+    assertNotMaintained(KEYS_NOT_COMPARABLE, "--until " + until + " --reason TEXT'");
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        new AdminRequest.DeclareComplete(List.of("stats@1"), until.plus(SECOND), "checked"));
+    call(new AdminRequest.DeclareComplete(List.of("stats@1"), until, "checked"));
     repeatEveryMinute(2, pushBoth);
     assertCanRollBack();
 

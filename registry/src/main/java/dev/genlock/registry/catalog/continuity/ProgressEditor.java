@@ -31,6 +31,7 @@ public final class ProgressEditor {
   private @Nullable Gap loss;
   private long retentionChangeMicros;
   private long declaredCompleteUntilMicros;
+  private long promisedUntilMicros;
   private List<DeclaredOffsets> declaredOffsets;
   private long directWriteMicros;
   private @Nullable Long firstRowMicros;
@@ -45,6 +46,7 @@ public final class ProgressEditor {
     loss = progress.loss();
     retentionChangeMicros = progress.retentionChangeMicros();
     declaredCompleteUntilMicros = progress.declaredCompleteUntilMicros();
+    promisedUntilMicros = progress.promisedUntilMicros();
     declaredOffsets = progress.declaredOffsets();
     historyUntilMicros = progress.historyUntilMicros();
     directWriteMicros = progress.directWriteMicros();
@@ -61,6 +63,7 @@ public final class ProgressEditor {
         loss,
         retentionChangeMicros,
         declaredCompleteUntilMicros,
+        promisedUntilMicros,
         declaredOffsets,
         historyUntilMicros,
         directWriteMicros,
@@ -171,7 +174,8 @@ public final class ProgressEditor {
 
   public void declareComplete(long untilMicros, List<DeclaredOffsets> offsets) {
     declaredOffsets = offsets;
-    declaredCompleteUntilMicros = untilMicros;
+    declaredCompleteUntilMicros = Math.min(untilMicros, nowMicros);
+    promisedUntilMicros = untilMicros > nowMicros ? untilMicros : 0;
   }
 
   /**
@@ -417,6 +421,7 @@ public final class ProgressEditor {
   public void restoreBaseline(Baseline restored) {
     baseline = restored;
     declaredCompleteUntilMicros = NONE;
+    promisedUntilMicros = 0;
     declaredOffsets = List.of();
   }
 

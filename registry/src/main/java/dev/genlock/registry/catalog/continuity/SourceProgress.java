@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.continuity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.record.Copyable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     snapshot or declaration had covered by then
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  * @param declaredCompleteUntilMicros an operator's statement that no earlier update is missing
+ * @param promisedUntilMicros the part of that statement which lay ahead, or 0. It concerns only the
+ *     writes to generations with other entities, which cannot be compared.
  * @param declaredOffsets those of the other generations of an event source at that statement
  * @param historyUntilMicros the event time up to which its first snapshot may hold keys that the
  *     older generations never had
@@ -35,6 +38,7 @@ public record SourceProgress(
     @Nullable Gap loss,
     long retentionChangeMicros,
     long declaredCompleteUntilMicros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long promisedUntilMicros,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DeclaredOffsets> declaredOffsets,
     long historyUntilMicros,
     long directWriteMicros,
@@ -43,6 +47,11 @@ public record SourceProgress(
     Pushes pushes)
     implements SourceProgressBuilder.With {
   public static final long NONE = Long.MIN_VALUE;
+
+  /**
+   * How far ahead a declaration may reach. It only has to outlast the time between two commands.
+   */
+  public static final Duration MAX_PROMISE = Duration.ofMinutes(5);
 
   /** Releases before 0.4.1 stored no {@code declaredOffsets}. */
   public SourceProgress {
@@ -57,6 +66,7 @@ public record SourceProgress(
         null,
         NONE,
         NONE,
+        0,
         List.of(),
         historyUntilMicros,
         NONE,

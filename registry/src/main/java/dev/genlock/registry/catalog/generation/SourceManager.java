@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.generation;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
@@ -24,11 +25,13 @@ import dev.genlock.registry.catalog.rollout.ComparisonPlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -164,15 +167,11 @@ public final class SourceManager {
     Names.checkText("reason", request.reason());
     long untilMicros =
         request.until() == null ? editor.nowMicros : Timestamps.toMicros(request.until());
-    if (untilMicros > editor.nowMicros) {
-      throw invalidArgument(
-          "until is %s, which is in the future; the cluster time is %s"
-              .formatted(request.until(), Timestamps.format(editor.nowMicros)));
-    }
     List<String> names = new ArrayList<>();
     for (GenerationName name :
         request.sources().stream().map(GenerationName::parse).distinct().toList()) {
       SourceGeneration source = editor.getSource(name.name(), name.number());
+      checkDeclaredTime(editor, source, untilMicros);
       Instant since = request.since();
       Watermark.checkCompleteSince(
           source.definition(), "since", since, Timestamps.toInstant(untilMicros));
@@ -183,7 +182,9 @@ public final class SourceManager {
             progress -> {
               progress.declareComplete(untilMicros, offsets);
               if (since != null) {
-                progress.declareHistory(Watermark.toCompleteSinceMicros(since), untilMicros);
+                progress.declareHistory(
+                    Watermark.toCompleteSinceMicros(since),
+                    Math.min(untilMicros, editor.nowMicros));
               }
             });
       }
@@ -205,6 +206,23 @@ public final class SourceManager {
         names);
     if (request.since() != null) {
       GenerationManager.markWaitingViewsReady(editor);
+    }
+  }
+
+  /** Only a generation that cannot be compared with another needs a statement about the future. */
+  private static void checkDeclaredTime(
+      CatalogEditor editor, SourceGeneration source, long untilMicros) {
+    boolean hasOtherEntities =
+        editor.getGenerations(source).stream()
+            .anyMatch(other -> other.keyspaceId() != source.keyspaceId());
+    Duration maxLead = hasOtherEntities ? SourceProgress.MAX_PROMISE : Duration.ZERO;
+    if (untilMicros > editor.nowMicros + TimeUnit.MICROSECONDS.convert(maxLead)) {
+      throw invalidArgument(
+          "until is %s, which is %sin the future; the cluster time is %s"
+              .formatted(
+                  Timestamps.format(untilMicros),
+                  hasOtherEntities ? "over " + Durations.format(maxLead) + " " : "",
+                  Timestamps.format(editor.nowMicros)));
     }
   }
 

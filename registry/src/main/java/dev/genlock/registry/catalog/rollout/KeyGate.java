@@ -11,6 +11,7 @@ import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.rollout.ComparisonPlanner.Pairing;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.ComparisonEvidence;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * compared generations, which may be behind by the time for which a command waits by default.
  */
 public final class KeyGate {
-  /** How long a declaration covers the further pushes to a generation with other entities. */
-  private static final long DECLARATION_LIFETIME_MICROS = TimeUnit.MINUTES.toMicros(5);
-
   private static final long DEFAULT_WAIT_MICROS =
       TimeUnit.MICROSECONDS.convert(AdminOptions.DEFAULT_TIMEOUT);
 
@@ -208,15 +206,28 @@ public final class KeyGate {
     if ((isEventSource
             || continuity.hasPushInput()
             || continuity.progress().pushes().getLastMicros() > getStatedMicros(target))
-        && request.declaredUntilMicros() < subtractFromNow(DECLARATION_LIFETIME_MICROS)) {
-      String problem =
-          "cannot be compared with %s (rule 4), which has other entities, and %s do not show whether it has received every row"
-              .formatted(getName(other), isEventSource ? "the newest events" : "pushes");
-      return List.of(createRefusal(RefusalReason.KEYS_NOT_COMPARABLE, target, problem));
+        && continuity.progress().promisedUntilMicros() < evidence.gatheredMicros()) {
+      return List.of(describeUncomparedWrites(target, other));
     }
     return editor.getProgress(target.id()).newestEventMicros() < newestMicros
         ? List.of(describeMissedRows(target, other.id(), newestMicros))
         : List.of();
+  }
+
+  /** The other generation may be written at any moment, so the remedy must reach ahead. */
+  private Refusal describeUncomparedWrites(SourceGeneration target, SourceGeneration other) {
+    return new Refusal(
+        ErrorCode.GENERATION_NOT_MAINTAINED,
+        ("source %1$s cannot be compared with %2$s (rule 4), which has other entities, and %3$s do not show whether it has received every row;"
+                + " %4$s with a current snapshot, or, if nothing is missing and every producer writes both until then,"
+                + " 'genlock source declare-complete %1$s --until %5$s --reason TEXT'")
+            .formatted(
+                editor.getWholeSourceName(target.id()),
+                getName(other),
+                target.definition().isEventSource() ? "the newest events" : "pushes",
+                getContinuity(target).formatLoad(),
+                Timestamps.toInstant(evidence.gatheredMicros()).plus(SourceProgress.MAX_PROMISE)),
+        RefusalReason.KEYS_NOT_COMPARABLE);
   }
 
   private Refusal describeMissedRows(SourceGeneration target, int otherId, long timeMicros) {
