@@ -147,13 +147,13 @@ final class EventGateHistory extends SourceClusterFixture {
       case 0, 1 -> deliverChange(generation, createEvent(getNow()));
       case 2, 3 -> {
         Instant time = getNow().minusSeconds(random.nextInt(5, 1200));
-        if (time.isAfter(generation.asOf)) {
+        if (isAccepted(generation, time)) {
           deliverChange(generation, createEvent(time));
         }
       }
       case 4, 5, 6, 7 -> {
         int number = random.nextInt(eventTimes.size());
-        if (isLive(number) && eventTimes.get(number).isAfter(generation.asOf)) {
+        if (isLive(number) && isAccepted(generation, eventTimes.get(number))) {
           liveAmounts ^= 1L << number;
           deliverChange(generation, number);
         }
@@ -163,6 +163,12 @@ final class EventGateHistory extends SourceClusterFixture {
       case 10 -> mergeOldEvent(generation);
       default -> retireGeneration(generation);
     }
+  }
+
+  /** Returns whether a change at {@code time} follows the snapshots of all that must accept it. */
+  private boolean isAccepted(Generation recipient, Instant time) {
+    return (getNow().isAfter(promisedUntil) ? List.of(recipient) : generations)
+        .stream().allMatch(generation -> time.isAfter(generation.asOf));
   }
 
   private int createEvent(Instant time) {

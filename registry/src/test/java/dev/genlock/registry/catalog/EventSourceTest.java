@@ -505,16 +505,17 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
-  void lossReachesTheEventsThatWereDatedAhead() {
-    loadEvents(getNow().minus(DAY), getNow());
-    push(1, getNow().plus(MINUTE));
-    advanceTime(SECOND.multipliedBy(3));
+  void lossReachesTheEventsThatMayBeDatedAhead() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    advanceTime(SECOND);
     int keyspaceId = getZoneGrouping(1).keyspaceId();
     call(
         new AdminRequest.RecoverShard(
             host.getImage().keyspaces().get(keyspaceId).shardIds().getFirst()));
 
-    assertThat(Timestamps.toInstant(getWatermark().completeSinceMicros()))
-        .isAfter(getNow().plus(SECOND.multipliedBy(57)));
+    assertCompleteSince(getNow().plus(MINUTE.multipliedBy(5)));
+    call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "replayed"));
+    assertCompleteSince(since);
   }
 }

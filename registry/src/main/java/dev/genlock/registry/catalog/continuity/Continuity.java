@@ -9,6 +9,7 @@ import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.Refusal;
 import java.time.Duration;
@@ -91,6 +92,12 @@ public record Continuity(
   /** Returns the time of the last loss of acknowledged rows, or {@code NONE}. */
   public long getLostUntilMicros() {
     return progress.loss() == null ? NONE : progress.loss().endMicros();
+  }
+
+  /** Windows select by event time, and a lost event may have been dated ahead of its loss. */
+  private long getLostEventMicros() {
+    return getLostUntilMicros()
+        + (source.definition().isEventSource() ? TimeLimits.MAX_FUTURE_MICROS : 0);
   }
 
   public long getDeclaredCompleteUntilMicros() {
@@ -189,7 +196,9 @@ public record Continuity(
     long statedMicros = Math.max(progress.snapshotMicros(), getDeclaredCompleteUntilMicros());
     List<Violation> violations = new ArrayList<>();
     // A first write brings no lost row back, so it is no baseline for rule 1.
-    if (progress.loss() != null && getLostUntilMicros() > Math.max(statedMicros, staleMicros)) {
+    if (progress.loss() != null
+        && getLostUntilMicros() > statedMicros
+        && getLostEventMicros() > staleMicros) {
       violations.add(new Violation(RefusalReason.DATA_LOST, progress.loss()));
     }
     Long floorMicros = source.expiredBeforeMicros();
@@ -260,14 +269,16 @@ public record Continuity(
         : Math.max(writerMicros, progress.snapshotMicros());
   }
 
-  /** Returns the end of the last gap that no running session is filling, or {@code NONE}. */
+  /** Returns the event time up to which a loss, or a gap that no session is filling, reaches. */
   long getMissingUntilMicros() {
     return listViolations(null).stream()
-        .filter(
+        .mapToLong(
             violation ->
-                violation.reason() == RefusalReason.DATA_LOST
-                    || violation.reason() == RefusalReason.INPUT_GAP)
-        .mapToLong(violation -> violation.gap().endMicros())
+                switch (violation.reason()) {
+                  case DATA_LOST -> getLostEventMicros();
+                  case INPUT_GAP -> violation.gap().endMicros();
+                  default -> NONE;
+                })
         .reduce(NONE, Math::max);
   }
 
