@@ -5,7 +5,7 @@ from mutations import Mutation
 MUTATIONS = [
     Mutation(
         "gate-loss",
-        [("Continuity", "getLostUntilMicros() > Math.max(statedMicros, staleMicros)", "false")],
+        [("Continuity", "getLostUntilMicros() > statedMicros", "false")],
         "registry",
         "ContinuityOracleTest",
     ),

@@ -120,7 +120,11 @@ final class ContinuityStep implements CatalogStep {
           inputs.values().stream()
               .mapToLong(InputInterval::sinceMicros)
               .reduce(covered.getFirst().startMicros(), Math::max);
-      long lastMicros = covered.getLast().endMicros();
+    }
+    // A replace load is in covered, but not in writtenCovered. It is a snapshot, and no push.
+    boolean isWritten = !covered.isEmpty() && !pushes.isEmpty();
+    if (isWritten) {
+      long lastMicros = pushes.getLast().endMicros();
       long baselineMicros =
           baseline.snapshotMicros() != NONE
               ? baseline.snapshotMicros()
@@ -145,7 +149,7 @@ final class ContinuityStep implements CatalogStep {
             Interval.merge(pushes, maxLagMicros),
             maxLagMicros,
             getLong(deliveries, "pushMicros"),
-            !covered.isEmpty() && inputs.values().stream().noneMatch(InputInterval::isStarted),
+            isWritten && inputs.values().stream().noneMatch(InputInterval::isStarted),
             null));
   }
 

@@ -1,6 +1,7 @@
 package dev.genlock.registry.migration;
 
 import static dev.genlock.core.error.RefusalReason.INPUT_NOT_STARTED;
+import static dev.genlock.core.error.RefusalReason.SNAPSHOT_OUTDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.SourceGeneration;
@@ -11,6 +12,7 @@ import dev.genlock.registry.catalog.continuity.Baseline;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.continuity.Pushes;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import java.io.BufferedReader;
@@ -41,6 +43,7 @@ class ContinuityStepTest {
     int refusalCount = 0;
     int passCount = 0;
     for (JsonNode state : readStates()) {
+      JsonNode oldProgress = state.get("catalog").get("progress");
       for (ObjectNode row : convertState(state)) {
         SourceGeneration source = MessageCodec.decodeTree(row, SourceGeneration.class);
         JsonNode verdict = state.get("verdicts").get(Integer.toString(source.id()));
@@ -60,6 +63,10 @@ class ContinuityStepTest {
             wasRefused
                 || !verdict.get("lags").isEmpty()
                 || refusals.stream().allMatch(refusal -> refusal.reason() == INPUT_NOT_STARTED);
+        // Release 0.3.0 dated a replace load by its seal. Its as-of time now judges it.
+        mayBeRefused |=
+            oldProgress.get(Integer.toString(source.id())).path("writtenCovered").isEmpty()
+                && refusals.stream().allMatch(refusal -> refusal.reason() == SNAPSHOT_OUTDATED);
         if (refusals.isEmpty() ? wasRefused : !mayBeRefused) {
           differences.add(
               "%s, generation %d: %s became %s"
@@ -97,6 +104,26 @@ class ContinuityStepTest {
 
     assertThat(messages).filteredOn(message -> message.contains("--until 1970")).isEmpty();
     assertThat(messages).anyMatch(message -> message.contains("--until 20"));
+  }
+
+  @Test
+  void replaceLoadsBecomeNoPushes() throws IOException {
+    int sourceCount = 0;
+    for (JsonNode state : readStates()) {
+      JsonNode oldProgress = state.get("catalog").get("progress");
+      for (ObjectNode row : convertState(state)) {
+        JsonNode old = oldProgress.get(row.get("id").asString());
+        if (!old.get("covered").isEmpty() && old.path("writtenCovered").isEmpty()) {
+          Pushes pushes =
+              getProgress(state, MessageCodec.decodeTree(row, SourceGeneration.class)).pushes();
+          assertThat(pushes.periods()).isEmpty();
+          assertThat(pushes.added()).isFalse();
+          sourceCount++;
+        }
+      }
+    }
+
+    assertThat(sourceCount).isPositive();
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -108,18 +107,8 @@ public final class ProgressEditor {
 
   /** Records a loss that no present snapshot or declaration covers, whatever its date. */
   public void recordNewLoss(Gap gap) {
-    long endMicros = Math.max(gap.endMicros(), getStatedMicros() + 1);
-    long newestMicros = baseline.newestEventMicros();
-    if (source.definition().isEventSource() && newestMicros != NONE) {
-      // Windows select by event time, and a producer that dates ahead does so in unreported rows
-      // too.
-      long writeMicros = directWriteMicros == NONE ? nowMicros : directWriteMicros;
-      if (newestMicros > Math.min(writeMicros, nowMicros)) {
-        endMicros =
-            Math.max(endMicros, newestMicros + 1 + Math.max(0, gap.endMicros() - writeMicros));
-      }
-    }
-    addLoss(new Gap(gap.startMicros(), endMicros, gap.reason()));
+    addLoss(
+        new Gap(gap.startMicros(), Math.max(gap.endMicros(), getStatedMicros() + 1), gap.reason()));
   }
 
   /**
@@ -134,25 +123,6 @@ public final class ProgressEditor {
         && stoppedMicros - lastMicros <= maxPauseMicros) {
       pushes = pushes.withLastPeriodUntil(nowMicros);
     }
-  }
-
-  /**
-   * Takes back the push that the conversion of release 0.3.0 made of a replace load. It is the end
-   * of the last period, follows every reported push, and has the date of one of {@code asOfTimes}.
-   */
-  public void removeConvertedLoad(Set<Long> asOfTimes) {
-    long lastMicros = pushes.getLastMicros();
-    long reportedMicros = pushes.reportedMicros();
-    if (lastMicros <= reportedMicros || !asOfTimes.contains(lastMicros)) {
-      return;
-    }
-    List<Interval> periods = pushes.periods();
-    long startMicros = periods.getLast().startMicros();
-    pushes =
-        startMicros < lastMicros
-            ? pushes.withLastPeriodUntil(Math.max(startMicros, reportedMicros))
-            : pushes.withPeriods(List.copyOf(periods.subList(0, periods.size() - 1)));
-    pushes = pushes.withAdded(pushes.added() && !pushes.periods().isEmpty());
   }
 
   /** An operator who repairs the last loss must also learn of those that nothing has covered. */

@@ -1,7 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.genlock.core.record.Copyable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * @param firstRowMicros the first such write that the shards reported, or null
  * @param inputs those of the sessions that write to it or to a generation that feeds it
  */
-@Copyable
 public record SourceProgress(
     Baseline baseline,
     long firstWriteMicros,
@@ -44,8 +42,7 @@ public record SourceProgress(
     long directWriteMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstRowMicros,
     SortedMap<String, InputInterval> inputs,
-    Pushes pushes)
-    implements SourceProgressBuilder.With {
+    Pushes pushes) {
   public static final long NONE = Long.MIN_VALUE;
 
   /**

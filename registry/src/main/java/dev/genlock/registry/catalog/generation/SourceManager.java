@@ -7,7 +7,6 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.image.Watermark;
@@ -30,9 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the progress of source generations: the reports of shards, and loads. */
@@ -75,14 +72,14 @@ public final class SourceManager {
     }
   }
 
-  /** Brings the progress and the readable time of each source up to release 0.4.1. */
+  /** Marks the sources of an earlier release that still need their initial load as not readable. */
   public static void upgradeSources(CatalogEditor editor) {
-    for (SourceGeneration source : editor.image.sources.getAll().values()) {
-      GenerationManager.updateReadableTime(editor, source);
-      Set<Long> asOfTimes =
-          source.dataVersions().stream().map(DataVersion::asOfMicros).collect(Collectors.toSet());
-      editor.editProgress(source.id(), progress -> progress.removeConvertedLoad(asOfTimes));
-    }
+    editor
+        .image
+        .sources
+        .getAll()
+        .values()
+        .forEach(source -> GenerationManager.updateReadableTime(editor, source));
   }
 
   public static SealLoadReply sealLoad(
