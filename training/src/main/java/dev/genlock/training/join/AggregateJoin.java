@@ -19,6 +19,8 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -65,11 +67,12 @@ final class AggregateJoin {
    * Returns the row of each lookup from {@code firstLookup} on. As in a store's reply, its event
    * time is the watermark.
    *
+   * @param historyStarts the history is complete from the last of these that a lookup has reached
    * @param getTimeMicros returns the time of a lookup
    */
   List<byte @Nullable []> computeRows(
       EventIndex index,
-      long completeSinceMicros,
+      NavigableSet<Long> historyStarts,
       int firstLookup,
       int rowCount,
       IntToLongFunction getTimeMicros) {
@@ -92,7 +95,9 @@ final class AggregateJoin {
                 long timeMicros = getTimeMicros.applyAsLong(lookup);
                 rows[lookup - firstLookup] =
                     sweeper.computeRow(
-                        timeMicros, completeSinceMicros, index.getWatermarkMicros(timeMicros));
+                        timeMicros,
+                        Objects.requireNonNullElse(historyStarts.floor(timeMicros), Long.MAX_VALUE),
+                        index.getWatermarkMicros(timeMicros));
               }
               idleSweepers.add(sweeper);
             });

@@ -14,6 +14,7 @@ import dev.genlock.core.row.RowWriter;
 import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.FileRows;
 import dev.genlock.ingest.file.RowConsumer;
+import dev.genlock.ingest.load.EventRuns;
 import dev.genlock.ingest.load.SourceFields;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,10 +26,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -86,7 +87,7 @@ final class EventIndex {
   /** By the index of a time: the newest event that is visible then. */
   private final AtomicLongArray newestMicros;
 
-  private final LongAccumulator oldestMicros = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final EventRuns runs;
   private final LongAdder rowCount = new LongAdder();
   private final LongAdder heapBytes = new LongAdder();
 
@@ -98,6 +99,7 @@ final class EventIndex {
       IntFunction<byte[]> getKey,
       IntToLongFunction getTimeMicros) {
     this.grouping = grouping;
+    runs = new EventRuns(grouping);
     this.lookbackMicros = lookbackMicros;
     for (int lookup = 0; lookup < lookupCount; lookup++) {
       Key key = keys.computeIfAbsent(ByteBuffer.wrap(getKey.apply(lookup)), _ -> new Key());
@@ -146,9 +148,9 @@ final class EventIndex {
     return rowCount.sum();
   }
 
-  /** Returns {@code Long.MAX_VALUE} if the history has no event. */
-  long getOldestEventMicros() {
-    return oldestMicros.get();
+  /** Returns {@link EventRuns#listStarts}, which is empty if the history has no event. */
+  NavigableSet<Long> listRunStarts() {
+    return runs.listStarts();
   }
 
   /** Returns the watermark at the time of a lookup, for inputs that have no lag. */
@@ -212,7 +214,7 @@ final class EventIndex {
   }
 
   private void observeEvent(long eventMicros, long visibleMicros) {
-    oldestMicros.accumulate(eventMicros);
+    runs.addEvent(eventMicros);
     int found = Arrays.binarySearch(times, visibleMicros);
     int index = found >= 0 ? found : -found - 1;
     if (index < times.length && newestMicros.get(index) < eventMicros) {

@@ -23,6 +23,7 @@ import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.history.timeline.RemovalSchedule;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.load.EventRuns;
 import dev.genlock.ingest.load.SourceFields;
 import dev.genlock.location.DataLocation;
 import dev.genlock.location.FileEntry;
@@ -42,6 +43,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -406,11 +408,17 @@ public final class TrainingSetBuilder {
       historyRowCount += index.getRowCount();
     }
     Instant since = source.history().completeSince();
-    long sinceMicros =
-        since == null ? index.getOldestEventMicros() : Watermark.toCompleteSinceMicros(since);
+    NavigableSet<Long> starts =
+        since == null
+            ? index.listRunStarts()
+            : new TreeSet<>(List.of(Watermark.toCompleteSinceMicros(since)));
+    String pauses = EventRuns.describePauses(source.name().toString(), starts);
+    if (pauses != null && !warnings.contains(pauses)) {
+      warnings.add(pauses);
+    }
     return (bindingIndex, firstLookup, rowCount) ->
         Objects.requireNonNull(joins.get(bindingIndex))
-            .computeRows(index, sinceMicros, firstLookup, rowCount, getTimeMicros);
+            .computeRows(index, starts, firstLookup, rowCount, getTimeMicros);
   }
 
   private RowFinder readHistory(

@@ -87,6 +87,14 @@ class AggregateJoinTest {
   @TempDir private Path directory;
 
   @Test
+  void misdatedEventCompletesNoWindow() throws Exception {
+    String orders = ORDERS + "9,a,6,2009-01-01 00:03:00,1.0,false,,\n";
+
+    assertThat(buildRows(orders, createLabels("10:35:00", "11:01:00"), null, "c@1:count_1h"))
+        .containsExactly("INCOMPLETE", "1");
+  }
+
+  @Test
   void followsLateEventsReplaysAndRetractions() throws Exception {
     List<String> rows =
         buildRows(
