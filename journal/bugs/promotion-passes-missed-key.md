@@ -15,6 +15,6 @@
 
 `SourceLag` counted a write as sent only if it succeeded or failed with a retryable code. The client's manual says that rows may be saved after any failure but that of validation, and `RowChecker` already assumed so.
 
-**Fix.** Both checkers use `Operation.mayHaveSavedRows`. With only that change, the seed passes at 79ae4caa. The limit of 5 s and the rule are unchanged. A rollout is no longer reported if a refused write could have saved the row, even when it did not; a history cannot tell the two apart.
+**Fix.** The checker first counted every refused write as sent, with which the seed passed at 79ae4caa. That also excused a rollout after a write that had saved nothing. `SourceLag` is now as strict as before, and the simulator's `RefusedWrites` adds a refused row to the history only if it finds the row on a store node's disk.
 
-**Test.** `HistoryCheckerTest.acceptsRollbackAfterARefusedWriteWhoseEarlierAttemptMayBeSaved` and `GenerationComparisonTest.rowCountsOnceItIsSavedWhateverItsWriterLearns`.
+**Test.** `HistoryCheckerTest.acceptsRollbackAfterAFailedWriteOnlyIfItsOutcomeIsUnknown` and `GenerationComparisonTest.rowCountsOnceItIsSavedWhateverItsWriterLearns`.
