@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import os
+import random
+import socket
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from genlock._connection import Connection
 from genlock._read_sockets import ReadSockets
 
 
@@ -20,6 +23,8 @@ class EchoHandler(BaseHTTPRequestHandler):
         self.server.client_ports.append(self.client_address[1])
         if body == b"late":
             self.server.may_answer.wait()
+        if body == b"burst":
+            self.server.burst_barrier.wait()
         self.close_connection = body in (b"close", b"cut", b"late")
         with contextlib.suppress(ConnectionError):
             self.send_body(body)
@@ -36,6 +41,7 @@ def server():
     with ThreadingHTTPServer(("127.0.0.1", 0), EchoHandler) as server:
         server.client_ports = []
         server.may_answer = threading.Event()
+        server.burst_barrier = threading.Barrier(3)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
         server.may_answer.set()
@@ -100,6 +106,42 @@ def test_forked_process_does_not_use_the_connection_of_its_parent(server, is_blo
     assert child_status == 0
     before_port, child_port, after_port = server.client_ports
     assert before_port == after_port != child_port
+
+
+@pytest.mark.parametrize("is_blocking", [True, False])
+def test_timeout_closes_the_other_idle_connections(server, is_blocking):
+    sockets = ReadSockets("127.0.0.1", server.server_port, None)
+    sockets.set_headers({})
+
+    async def post_body(body, timeout=60):
+        if is_blocking:
+            return await asyncio.to_thread(sockets.post, body, time.monotonic() + timeout)
+        return await sockets.post_async(body, time.monotonic() + timeout)
+
+    async def post_after_timeout():
+        with contextlib.closing(sockets):
+            await asyncio.gather(*(post_body(b"burst") for _ in range(3)))
+            with pytest.raises(TimeoutError):
+                await post_body(b"late", timeout=0.05)
+            await post_body(b"next")
+
+    asyncio.run(post_after_timeout())
+
+    assert len(set(server.client_ports)) == 4
+
+
+def test_http_calls_are_spread_over_the_addresses_of_a_name(server, monkeypatch):
+    """The first address accepts connections and never answers, like a paused gateway."""
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        addresses = [
+            (socket.AF_INET, socket.SOCK_STREAM, 0, "", address)
+            for address in (paused.getsockname(), server.server_address)
+        ]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: list(addresses))
+        monkeypatch.setattr(random, "shuffle", list.reverse)
+        connection = Connection("http://localhost:1", "", None, is_blocking=True)
+
+        assert asyncio.run(connection.call_http("/v1/rollbacks", {"a": 1}, 30)) == {"a": 1}
 
 
 def test_truncated_reply_is_an_error(post):

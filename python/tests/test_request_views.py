@@ -141,6 +141,18 @@ def test_python_takes_a_series_as_a_column_or_in_the_request(reader, served):
     assert nulls.statuses[:, 1].tolist() == ["NULL"] * 3
 
 
+@pytest.mark.parametrize("convert", [list, np.array, pa.array])
+def test_python_refuses_nans_that_may_be_one_list_or_missing_lists(reader, convert):
+    nans = convert([math.nan] * 3)
+
+    for store_ids in ("near", STORES[:3]):
+        with pytest.raises(genlock.GenlockError, match="query has only NaNs"):
+            reader.get_vectors(REQUEST | {"store_id": store_ids, "query": nans})
+
+    assert len(reader.get_vectors(REQUEST | {"store_id": STORES[:2], "query": nans})) == 2
+    assert len(reader.get_vectors({"store_id": STORES[:3]}, request=REQUEST | {"query": nans})) == 3
+
+
 def test_python_reads_no_candidates(reader):
     assert len(reader.get_vectors({"store_id": [], "lat": [], "lon": [], "query": []})) == 0
 

@@ -4,6 +4,7 @@ import asyncio
 import http.client
 import json
 import os
+import socket
 import ssl
 import threading
 import time
@@ -23,7 +24,7 @@ from genlock._errors import (
     parse_http_error,
 )
 from genlock._proto import feature_service_pb2 as messages
-from genlock._read_sockets import ReadSockets
+from genlock._read_sockets import ReadSockets, connect_to_any_address
 
 _DEFAULT_URL = "http://127.0.0.1:7700"
 _DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -191,7 +192,7 @@ class Connection:
             )
             failure_code = "UNAVAILABLE"
             try:
-                connection.connect()
+                connection.sock = self._connect_socket(timeout)
                 failure_code = code
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 response = connection.getresponse()
@@ -204,6 +205,16 @@ class Connection:
                 connection.close()
 
         return await self.run_blocking(exchange_messages)
+
+    def _connect_socket(self, timeout: float) -> socket.socket:
+        """``http.client`` would always take the first address, even if its gateway hangs."""
+        host, port = self._address
+        connection = connect_to_any_address(host, port, time.monotonic() + timeout, timeout)
+        connection.settimeout(timeout)
+        if self._tls is None:
+            return connection
+        with connection:
+            return self._tls.wrap_socket(connection, server_hostname=host)
 
     async def run_blocking(self, function: Callable[[], _Result]) -> _Result:
         return function() if self._is_blocking else await asyncio.to_thread(function)

@@ -37,6 +37,7 @@ class KeyEncoder:
         request = messages.GetVectorsRequest()
         request.CopyFrom(self._template)
         lengths = {}
+        nan_list_lengths = {}
         for name, is_list in self._is_list_by_name.items():
             if shared is not None and name in shared:
                 if name in entities:
@@ -48,11 +49,19 @@ class KeyEncoder:
                 raise create_argument_error(f"column {name} is missing; there are {list(entities)}")
             elif type(entities) is not pd.DataFrame and _is_one_value(entities[name], is_list):
                 _pack_shared_value(name, entities[name], request.shared_values.add())
+                if is_list and _has_only_nans(entities[name]):
+                    nan_list_lengths[name] = len(entities[name])
             else:
                 lengths[name] = _pack_values(name, entities[name], request.keys.add())
         if len(set(lengths.values())) > 1:
             raise create_argument_error(f"the columns differ in length: {lengths}")
         request.vector_count = max(lengths.values()) if lengths else self._count_rows(entities)
+        for name, length in nan_list_lengths.items():
+            if length == request.vector_count or not lengths:
+                raise create_argument_error(
+                    f"{name} has only NaNs, so it may be one list or a column of missing lists;"
+                    " pass one list in request, and missing lists as None or in a DataFrame"
+                )
         return request
 
     def _count_rows(self, entities: Columns) -> int:
@@ -74,6 +83,13 @@ def _is_scalar(value: Any) -> bool:
 
 def _is_float_list(value: Any) -> bool:
     return type(value) is list and set(map(type, value)) == {float}
+
+
+def _has_only_nans(values: Any) -> bool:
+    """Returns whether ``values`` is a non-empty sequence of NaNs, which pandas uses for nulls."""
+    if isinstance(values, pa.Array | pa.ChunkedArray):
+        values = values.to_numpy(zero_copy_only=False)
+    return not _is_scalar(values) and len(values) > 0 and all(map(pd.isna, values))
 
 
 def _is_one_value(values: Any, is_list: bool) -> bool:

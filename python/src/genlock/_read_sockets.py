@@ -54,6 +54,9 @@ class ReadSockets:
             except (ConnectionError, ssl.SSLError):
                 # The gateway has closed this idle connection.
                 continue
+            except TimeoutError:
+                self._close_idle_connections()
+                raise
 
     def has_free_stream(self) -> bool:
         return self._busy_stream_count < _MAX_IDLE_COUNT
@@ -68,12 +71,19 @@ class ReadSockets:
                     with contextlib.suppress(ConnectionError, ssl.SSLError):
                         return await self._exchange_async(*self._idle_streams.pop(), request)
                 return await self._exchange_async(*await self._connect_async(deadline), request)
+        except TimeoutError:
+            self._close_idle_connections()
+            raise
         finally:
             self._busy_stream_count -= 1
 
     def close(self) -> None:
         self._discard_inherited_connections()
         self._is_closed = True
+        self._close_idle_connections()
+
+    def _close_idle_connections(self) -> None:
+        """A silent drop affects all connections, and each would otherwise time out in turn."""
         idle, self._idle = self._idle, []
         for connection in idle:
             connection.close()
@@ -101,20 +111,7 @@ class ReadSockets:
     def _connect_tcp(self, deadline: float) -> socket.socket:
         if self._is_closed:
             raise ConnectionError("the client is closed")
-        addresses = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
-        random.shuffle(addresses)
-        for index, (family, kind, protocol, _, address) in enumerate(addresses):
-            connection = socket.socket(family, kind, protocol)
-            try:
-                connection.settimeout(min(_MAX_CONNECT_SECONDS, _get_timeout(deadline) / 2))
-                connection.connect(address)
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                return connection
-            except OSError:
-                connection.close()
-                if index == len(addresses) - 1:
-                    raise
-        raise ConnectionError(f"{self._host} has no address")
+        return connect_to_any_address(self._host, self._port, deadline, _MAX_CONNECT_SECONDS)
 
     def _exchange(
         self, connection: socket.socket, request: bytes, deadline: float
@@ -168,6 +165,27 @@ class ReadSockets:
                 self._idle_streams.append((reader, writer))
             else:
                 writer.transport.abort()
+
+
+def connect_to_any_address(
+    host: str, port: int, deadline: float, max_attempt_seconds: float
+) -> socket.socket:
+    """Tries the addresses of ``host`` in random order, which spreads calls over its gateways."""
+    addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    random.shuffle(addresses)
+    for index, (family, kind, protocol, _, address) in enumerate(addresses):
+        try:
+            with contextlib.ExitStack() as cleanup:
+                connection = cleanup.enter_context(socket.socket(family, kind, protocol))
+                connection.settimeout(min(max_attempt_seconds, _get_timeout(deadline) / 2))
+                connection.connect(address)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                cleanup.pop_all()
+                return connection
+        except OSError:
+            if index == len(addresses) - 1:
+                raise
+    raise ConnectionError(f"{host} has no address")
 
 
 def _parse_head(data: bytes, head_end: int) -> tuple[int, int]:
