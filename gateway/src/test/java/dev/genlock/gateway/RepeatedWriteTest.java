@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import com.linecorp.armeria.client.grpc.GrpcClients;
 import dev.genlock.client.CorrectionToken;
 import dev.genlock.client.GenlockClient;
@@ -85,6 +86,28 @@ class RepeatedWriteTest {
 
     assertThat(readValue("token")).isEqualTo(2);
     assertThat(countCorrections("token")).isOne();
+  }
+
+  @Test
+  void grpcRefusesAPartOfACorrectionThatRelease3HasSplit() {
+    gateway.applyDefinitions("split");
+    write("grpc", "split", false, 5, "bad");
+
+    for (int fieldNumber : new int[] {8, 9, 11}) {
+      assertThatThrownBy(() -> connectStub().writeRows(createOldCorrection(fieldNumber, 2)))
+          .hasMessageContaining("upgrade the client");
+    }
+    assertThat(readValue("split")).isEqualTo(5);
+
+    connectStub().writeRows(createOldCorrection(8, 1));
+    assertThat(readValue("split")).isEqualTo(1);
+  }
+
+  private static WriteRowsRequest createOldCorrection(int reservedFieldNumber, long value) {
+    UnknownFieldSet.Field field = UnknownFieldSet.Field.newBuilder().addVarint(value).build();
+    return createRequest("split", true, TIME, 1)
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(reservedFieldNumber, field).build())
+        .build();
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -71,6 +72,11 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
 
   /** Covers a boxed value, its map entry and its encoded form. */
   private static final long HEAP_BYTES_PER_WRITTEN_VALUE = 128;
+
+  // The reserved fields of WriteRowsRequest.
+  private static final int CORRECTION_ROW_COUNT_FIELD = 8;
+  private static final int CORRECTION_EPOCH_FIELD = 9;
+  private static final int FINISH_CORRECTION_FIELD = 11;
 
   private final GenlockClient client;
   private final WriterCache writers;
@@ -257,6 +263,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       GrpcCalls.Call call, WriteRowsRequest request, RequestHeaders headers) {
     GenerationName source = new GenerationName(request.getSource(), request.getGeneration());
     call.principal().checkWrite(source.name(), source.number());
+    checkNotSplitByRelease3(request);
     long valueCount =
         checkValueCount(request.getRowCount(), request.getColumnsCount(), MAX_WRITE_VALUE_COUNT);
     call.memory().growTo(valueCount * HEAP_BYTES_PER_WRITTEN_VALUE);
@@ -297,6 +304,22 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       result = writer.write(rows, options);
     }
     return response.setSupersededRowCount((int) result.supersededRowCount()).build();
+  }
+
+  /**
+   * Release 0.3.0 joined the requests of a correction by fields that are now reserved. As separate
+   * corrections, a later request would win whatever its event times.
+   */
+  private static void checkNotSplitByRelease3(WriteRowsRequest request) {
+    UnknownFieldSet fields = request.getUnknownFields();
+    if (fields.getField(CORRECTION_ROW_COUNT_FIELD).getVarintList().stream()
+            .anyMatch(rowCount -> rowCount > request.getRowCount())
+        || fields.hasField(CORRECTION_EPOCH_FIELD)
+        || fields.hasField(FINISH_CORRECTION_FIELD)) {
+      throw invalidArgument(
+          "the correction is split over requests as in release 0.3.0, which is no longer supported;"
+              + " upgrade the client, or send all rows of a key in one request without correction_row_count");
+    }
   }
 
   private static List<ByteString> encodeIdentities(
