@@ -172,7 +172,17 @@ public final class Genlock {
     } catch (GenlockException error) {
       return reportFailure(error, arguments.asCommandLineList().getLast(), arguments);
     }
-    return new CommandLine.RunLast().execute(arguments);
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    CommandLine command = arguments.asCommandLineList().getLast();
+    // Both the writer and the stream below it swallow I/O errors.
+    if (exitCode == ExitCodes.SUCCESS
+        && (command.getOut().checkError() || System.out.checkError())) {
+      command
+          .getErr()
+          .println("error: the command has run, but its result could not be written to stdout");
+      return ExitCodes.fromErrorCode(ErrorCode.OUTCOME_UNKNOWN);
+    }
+    return exitCode;
   }
 
   private static int reportUsageError(ParameterException error, String[] arguments) {

@@ -122,6 +122,32 @@ class GenlockTest {
   }
 
   @Test
+  void resultThatCannotBeWrittenToStdoutIsAFailure() throws IOException {
+    StringWriter stderr = new StringWriter();
+
+    try (PrintWriter stdout = new PrintWriter("/dev/full", UTF_8)) {
+      int exitCode =
+          Genlock.createCommandLine("push")
+              .setOut(stdout)
+              .setErr(new PrintWriter(stderr))
+              .execute("push", "stats@1", "{}", "--json", urlOption);
+
+      new CommandResult(exitCode, "", stderr.toString()).assertFailure(3, "has run", "stdout");
+    }
+  }
+
+  @Test
+  void statusPrintsEachNoteAsOneLineWithoutEscapeCodes() {
+    replyBody =
+        """
+        {"sources": [], "views": [], "deployments": [], "warnings": ["bad record\\u001b[2J\\nforged"],
+         "cluster": {"store_nodes": [], "registry_nodes": [], "shards": {}}}""";
+
+    assertThat(runCommand("status", urlOption).assertSuccess().stdout())
+        .contains("bad record [2J forged");
+  }
+
+  @Test
   void urlInARowIsSent() {
     runCommand("push", "stats@1", " {\"link\": \"x=https://example.invalid\"}", urlOption);
     assertThat(requests).hasSize(1);

@@ -18,12 +18,16 @@ public final class TextTable {
   public void addRow(@Nullable Object... cells) {
     List<String> row = new ArrayList<>();
     for (int index = 0; index < columnWidths.length; index++) {
-      // Stored strings must not reach the terminal as escape sequences.
-      String text = Objects.toString(cells[index], "").replaceAll("\\p{Cc}", " ");
+      String text = replaceControlCharacters(Objects.toString(cells[index], ""));
       row.add(text.isEmpty() ? "-" : text);
       columnWidths[index] = Math.max(columnWidths[index], row.getLast().length());
     }
     rows.add(row);
+  }
+
+  /** Keeps a stored string from reaching the terminal as escape sequences or further lines. */
+  public static String replaceControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
   }
 
   /** Returns a cell with the first few of {@code names}. */

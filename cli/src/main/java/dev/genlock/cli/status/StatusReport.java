@@ -39,6 +39,7 @@ final class StatusReport {
     report.appendReads(status.deployments());
     report.appendNodes(status.cluster());
     report.notes.addAll(status.warnings());
+    report.notes.replaceAll(TextTable::replaceControlCharacters);
     return report.text + "\n" + String.join("\n", report.notes);
   }
 
