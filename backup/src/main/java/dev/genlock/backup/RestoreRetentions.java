@@ -9,7 +9,10 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -87,18 +90,14 @@ final class RestoreRetentions {
   }
 
   /**
-   * Refuses if a retention that is not stated has expired rows between the backup and {@code
-   * nowMicros}.
+   * Refuses if a retention that is not stated expires rows between the backup and {@code
+   * untilMicros}.
    */
-  void checkExpiry(long nowMicros) {
-    if (Objects.requireNonNullElse(index.salvaged(), false)) {
-      return;
-    }
+  void checkExpiry(long untilMicros) {
     Map<String, String> optionsByName = new TreeMap<>();
-    for (SourceGeneration source : sources.values()) {
+    for (SourceGeneration source : listUnconfirmedSources()) {
       String name = hasCommonRetention(source) ? source.definition().name() : formatName(source);
-      if (findStatedRetention(source) == null
-          && getOldestMicros(source.id()) < source.getRetentionFloorMicros(nowMicros)) {
+      if (getOldestMicros(source.id()) < source.getRetentionFloorMicros(untilMicros)) {
         optionsByName.put(
             name, "--retention " + name + "=" + Durations.format(source.definition().retention()));
       }
@@ -106,12 +105,40 @@ final class RestoreRetentions {
     if (!optionsByName.isEmpty()) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
-          ("rows of %s have expired since the backup, unless the retention was lengthened after it."
+          ("rows of %s have expired since the backup or are about to, unless the retention was lengthened after it."
                   + " State the last retention that each source had, or never; if none changed, add: %s")
               .formatted(
                   String.join(", ", optionsByName.keySet()),
                   String.join(" ", optionsByName.values())));
     }
+  }
+
+  /**
+   * Returns, for each retention that is not stated, a warning with the time of its first expiry.
+   */
+  List<String> listExpiryWarnings() {
+    List<String> warnings = new ArrayList<>();
+    for (SourceGeneration source : listUnconfirmedSources()) {
+      Duration retention = Objects.requireNonNull(source.definition().retention());
+      warnings.add(
+          "%s has the backup's retention of %s; if it was lengthened since, apply that before %s, when rows begin to expire"
+              .formatted(
+                  formatName(source),
+                  Durations.format(retention),
+                  Timestamps.toInstant(getOldestMicros(source.id())).plus(retention)));
+    }
+    return warnings;
+  }
+
+  /** Returns the sources whose retention may be outdated. A salvage has the last ones. */
+  private List<SourceGeneration> listUnconfirmedSources() {
+    return Objects.requireNonNullElse(index.salvaged(), false)
+        ? List.of()
+        : sources.values().stream()
+            .filter(
+                source ->
+                    findStatedRetention(source) == null && source.definition().retention() != null)
+            .toList();
   }
 
   private @Nullable String findStatedRetention(SourceGeneration source) {

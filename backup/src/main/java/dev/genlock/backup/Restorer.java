@@ -28,6 +28,9 @@ import java.util.function.BiConsumer;
 public final class Restorer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** The least time after a restore in which the operator can apply a longer retention. */
+  private static final long MIN_APPLY_PERIOD_MICROS = 600_000_000;
+
   /** A file holds one shard of the old cluster, so several are needed to keep all shards busy. */
   private static final int CONCURRENT_FILE_COUNT = 24;
 
@@ -85,7 +88,7 @@ public final class Restorer {
   /** Restores into an empty cluster, or one whose restore of this backup was interrupted. */
   public BackupIndex restoreBackup(GenlockClient client) throws IOException, InterruptedException {
     List<byte[]> catalogParts = CatalogReply.splitCatalog(catalog);
-    retentions.checkExpiry(client.getClusterTimeMicros());
+    checkExpiry(client);
     List<Erasure> erasures =
         laterErasures.raiseTimes(
             ErasureManager.selectRestoredErasures(
@@ -124,6 +127,16 @@ public final class Restorer {
     uploader.awaitSavedRows();
     finishRestore(client);
     return index;
+  }
+
+  /** Returns what the operator must do in time, unless nothing changed after the backup. */
+  public List<String> listWarnings() {
+    return options.recordsGap() ? retentions.listExpiryWarnings() : List.of();
+  }
+
+  private void checkExpiry(GenlockClient client) {
+    retentions.checkExpiry(
+        client.getClusterTimeMicros() + (options.recordsGap() ? MIN_APPLY_PERIOD_MICROS : 0));
   }
 
   private List<VerifiedFile> verifyFiles() throws IOException, InterruptedException {
@@ -201,7 +214,7 @@ public final class Restorer {
   private void finishRestore(GenlockClient client) throws InterruptedException {
     BackfillTimeout timeout = new BackfillTimeout(System.nanoTime());
     while (true) {
-      retentions.checkExpiry(client.getClusterTimeMicros());
+      checkExpiry(client);
       try {
         client.callAdmin(new AdminRequest.FinishRestore(index.id(), options.recordsGap()));
         return;

@@ -22,12 +22,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Regroups the rows of shards by source and data version, in temporary files. Shards switch to a
@@ -40,6 +43,7 @@ final class RowSpool implements AutoCloseable {
   private final Map<Integer, Integer> versionIdsBySourceId = new TreeMap<>();
   private final Map<Path, List<BlockChecksum>> checksumsByFile = new HashMap<>();
   private final List<String> omissions = new ArrayList<>();
+  private final Map<Integer, Set<Integer>> missedVersionIdsBySourceId = new HashMap<>();
   private final Set<Integer> incompleteShardIds;
   private final Map<Integer, Long> recoveryEpochsByShardId;
   private final Map<Integer, SourceGeneration> sources;
@@ -96,6 +100,17 @@ final class RowSpool implements AutoCloseable {
     return omissions;
   }
 
+  /**
+   * Returns the sources of which a shard has missed the served data version. Its older rows stand
+   * in for that version, including those of the keys that the version deleted.
+   */
+  Set<Integer> getOutdatedSourceIds() {
+    return missedVersionIdsBySourceId.entrySet().stream()
+        .filter(missed -> missed.getValue().contains(versionIdsBySourceId.get(missed.getKey())))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   private void addVersion(ShardState shard, int sourceId, int versionId) {
     addRows(sourceId, versionId, new VersionScan(shard, sourceId, versionId), _ -> true);
   }
@@ -103,6 +118,9 @@ final class RowSpool implements AutoCloseable {
   /** Adds the older rows that the shard supplies if {@code missed} is saved. */
   private void addMissedVersion(
       ShardState shard, SourceGeneration source, ShardTable table, DataVersion missed) {
+    missedVersionIdsBySourceId
+        .computeIfAbsent(source.id(), _ -> new HashSet<>())
+        .add(missed.tableId());
     for (MergeInput input :
         MergeInput.listInputs(shard, source, table.getVersionId(), missed.tableId())) {
       addRows(source.id(), missed.tableId(), input.scan(), input::includesRow);

@@ -1,5 +1,6 @@
 package dev.genlock.backup;
 
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
@@ -29,12 +30,14 @@ public final class Salvager {
    *
    * @param catalogChanges what the catalog had missed
    * @param incompleteShardIds the shards that may lack acknowledged writes
+   * @param outdatedSources each {@code name@N} of which a shard missed a replace load or rollback
    */
   public record Result(
       BackupIndex backup,
       List<String> catalogChanges,
       List<Integer> incompleteShardIds,
-      List<String> omittedRows) {}
+      List<String> omittedRows,
+      List<String> outdatedSources) {}
 
   private final @Nullable BackupDirectory earlierBackup;
   private final SalvagedCatalog savedCatalog;
@@ -96,6 +99,7 @@ public final class Salvager {
     BackupDirectory directory = BackupDirectory.create(DataLocation.of(outputDirectory));
     SalvagedCatalog.Export export;
     List<String> omittedRows;
+    List<String> outdatedSources;
     List<BackupIndex.Source> sources = new ArrayList<>();
     try (RowSpool spool =
         new RowSpool(
@@ -105,6 +109,16 @@ public final class Salvager {
             StoreDirectories.getRecoveryEpochs(image))) {
       stores.readShards(image, spool.getDirectory(), spool::addShard);
       omittedRows = spool.getOmissions();
+      outdatedSources =
+          spool.getOutdatedSourceIds().stream()
+              .map(id -> Objects.requireNonNull(image.sources().get(id)))
+              .map(
+                  source ->
+                      Names.removeGroupingSuffix(source.definition().name())
+                          + "@"
+                          + source.number())
+              .distinct()
+              .toList();
       export =
           catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds, Instant.now());
       for (CatalogReply.SourceTable table : export.reply().sources()) {
@@ -130,7 +144,8 @@ public final class Salvager {
             export.reply(), sources, erasures.stream().distinct().toList(), Instant.now(), true),
         export.changes(),
         incompleteShardIds,
-        omittedRows);
+        omittedRows,
+        outdatedSources);
   }
 
   /**

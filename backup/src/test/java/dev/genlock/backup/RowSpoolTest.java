@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,23 @@ class RowSpoolTest {
       spool.addShard(createShard(2, OLDER, 15, 40));
 
       assertThat(spool.getVersionIds()).containsEntry(SOURCE_ID, restored.tableId());
+    }
+  }
+
+  @Test
+  void sourceIsOutdatedOnlyIfAShardMissedItsServedVersion() throws IOException {
+    DataVersion served = new DataVersion(2, 3, 30, DataVersion.State.SERVED, 0, 0);
+    assertThat(listOutdatedSourceIds(served, OLDER)).containsExactly(SOURCE_ID);
+    assertThat(listOutdatedSourceIds(served, served)).isEmpty();
+    assertThat(listOutdatedSourceIds(served.withState(DataVersion.State.LOADING, 0), OLDER))
+        .isEmpty();
+  }
+
+  private Set<Integer> listOutdatedSourceIds(DataVersion newest, DataVersion shardVersion)
+      throws IOException {
+    try (RowSpool spool = new RowSpool(directory, createSources(newest), List.of(2), Map.of())) {
+      spool.addShard(createShard(2, shardVersion, 15));
+      return spool.getOutdatedSourceIds();
     }
   }
 

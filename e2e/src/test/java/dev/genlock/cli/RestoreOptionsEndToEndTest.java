@@ -64,6 +64,38 @@ class RestoreOptionsEndToEndTest {
   }
 
   @Test
+  void imminentExpiryMustBeConfirmedAndALaterOneIsNamed(@TempDir Path freshBackup) {
+    String definitions =
+        DEFINITIONS.replace("1h", "9m")
+            + DEFINITIONS
+                .substring(DEFINITIONS.indexOf("  - "))
+                .replace("stats", "other")
+                .replace("1h", "30d");
+    try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort());
+        GenlockClient client = cluster.connectClient()) {
+      client.callAdmin(
+          new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("a.yaml", definitions))));
+      client
+          .openWriter("stats", 1, null)
+          .write(List.of(Map.of("id", 1, "time", Instant.now(), "x", 1)));
+      cluster.runCommand("backup", "--output", freshBackup).assertSuccess();
+    }
+
+    try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort())) {
+      cluster
+          .runCommand("restore", freshBackup, "--erasures", freshBackup)
+          .assertFailure(ExitCodes.REFUSED, "add: --retention stats=9m");
+      CommandResult result =
+          cluster.runCommand(
+              "restore", freshBackup, "--erasures", freshBackup, "--retention", "stats=9m");
+
+      assertThat(result.assertSuccess().stderr())
+          .contains("other@1 has the backup's retention of 30d")
+          .doesNotContain("stats@1");
+    }
+  }
+
+  @Test
   void retentionThatExpiredRowsMustBeStated() {
     try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort())) {
       cluster

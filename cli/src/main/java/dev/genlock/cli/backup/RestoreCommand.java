@@ -61,7 +61,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--retention",
       paramLabel = "SOURCE[@N]=DURATION",
       description =
-          "The last retention that the source had in the old cluster, or never. Required if the backup's retention would remove rows. Repeatable.")
+          "The last retention that the source had in the old cluster, or never. Required if the backup's retention would remove rows within 10 minutes. Repeatable.")
   private Map<String, String> statedRetentions = new LinkedHashMap<>();
 
   @Override
@@ -74,12 +74,15 @@ public final class RestoreCommand implements Callable<Integer> {
             !noGap);
     BackupDirectory directory = BackupSeries.openBackup(DataLocation.parse(backupDirectory));
     BackupIndex index;
+    List<String> warnings;
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       Restorer restorer = new Restorer(directory, options, bar);
       try (GenlockClient client = gatewayOptions.connectToStores()) {
         index = restorer.restoreBackup(client);
       }
+      warnings = restorer.listWarnings();
     }
+    warnings.forEach(warning -> output.printMessage("warning: " + warning));
     output.printResult(index, () -> formatResult(index));
     return ExitCodes.SUCCESS;
   }

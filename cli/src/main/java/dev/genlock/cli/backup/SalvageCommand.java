@@ -96,6 +96,11 @@ public final class SalvageCommand implements Callable<Integer> {
           "The backup omits the rows of %s, which may be an undone load. After the restore, load a current snapshot with --mode replace."
               .formatted(rows));
     }
+    for (String source : result.outdatedSources()) {
+      lines.add(
+          "A shard of %s missed its last replace load or rollback, so the backup has older rows, also of keys that were deleted. After the restore, load a current snapshot with --mode replace."
+              .formatted(source));
+    }
     lines.add(
         "Restore it into a new cluster, and repeat the applies, promotions and revocations after that time.");
     return String.join(System.lineSeparator(), lines);
