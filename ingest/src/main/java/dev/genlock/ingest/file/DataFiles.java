@@ -5,6 +5,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.location.DataLocation;
 import dev.genlock.location.FileEntry;
+import dev.genlock.location.LocalLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -77,6 +78,16 @@ public final class DataFiles {
    * @throws GenlockException if a pattern matches no file, or anything that cannot be read as rows
    */
   public static DataFiles findFiles(List<String> patterns) {
+    return findFiles(patterns, false);
+  }
+
+  /**
+   * Like {@link #findFiles(List)}.
+   *
+   * @param isSnapshot whether a missing file deletes keys. Local files that are patterns themselves
+   *     may then not lie beside an unfinished partition.
+   */
+  public static DataFiles findFiles(List<String> patterns, boolean isSnapshot) {
     Map<DataLocation, DataLocation> filesByRealPath = new LinkedHashMap<>();
     Set<DataLocation> skippedPaths = new LinkedHashSet<>();
     Set<DataLocation> uncommittedFiles = new LinkedHashSet<>();
@@ -101,6 +112,9 @@ public final class DataFiles {
           }
           if (file.equals(location)) {
             filesByRealPath.remove(file.resolveLinks());
+            if (isSnapshot && file instanceof LocalLocation && isTaskOutput(file)) {
+              jobOutputs.checkSiblingPartitions(file);
+            }
           }
           filesByRealPath.putIfAbsent(file.resolveLinks(), file);
         }

@@ -2,14 +2,17 @@ package dev.genlock.ingest.file;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.location.DataLocation;
 import dev.genlock.location.FileEntry;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Refuses the output of an unfinished job, and identifies the files that no job has committed. */
@@ -22,6 +25,9 @@ final class JobOutputs {
 
   /** Has an entry for each directory that {@link #checkJobFinished} has passed. */
   private final Map<DataLocation, TransactionMarkers> transactionsByDirectory = new HashMap<>();
+
+  /** The real directories whose partitions {@link #checkPartitions} has checked. */
+  private final Set<DataLocation> partitionedDirectories = new HashSet<>();
 
   private final Markers markers;
 
@@ -78,6 +84,40 @@ final class JobOutputs {
         new TransactionMarkers(directory, markers.listChildren(directory));
     transactions.checkFinished();
     transactionsByDirectory.put(directory, transactions);
+  }
+
+  /**
+   * Checks the partitions beside those that hold {@code file}. A shell leaves a partition without a
+   * committed file out of a glob's expansion.
+   */
+  void checkSiblingPartitions(DataLocation file) throws IOException {
+    for (DataLocation directory = file.toAbsolute().getParent();
+        directory != null && isPartition(directory);
+        directory = directory.getParent()) {
+      try {
+        checkPartitions(Objects.requireNonNull(directory.getParent()));
+      } catch (GenlockException e) {
+        throw invalidArgument(
+            e.getMessage()
+                + ". If that partition is no part of the snapshot, name the snapshot's directory or quote its glob");
+      }
+    }
+  }
+
+  private void checkPartitions(DataLocation directory) throws IOException {
+    if (!partitionedDirectories.add(directory.resolveLinks())) {
+      return;
+    }
+    for (FileEntry child : markers.listChildren(directory)) {
+      if (child.isDirectory() && isPartition(child.location())) {
+        checkJobFinished(child.location());
+        checkPartitions(child.location());
+      }
+    }
+  }
+
+  private static boolean isPartition(DataLocation directory) {
+    return directory.getName().contains("=");
   }
 
   private static boolean isStaging(DataLocation path) {

@@ -50,7 +50,7 @@ final class LoadInput implements AutoCloseable {
     profilesNewestRows = request.mode() == LoadMode.REPLACE && !source.definition().isEventSource();
     this.loadTimeMicros = loadTimeMicros;
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
-    files = DataFiles.findFiles(request.patterns());
+    files = DataFiles.findFiles(request.patterns(), request.mode() == LoadMode.REPLACE);
     fileVersions = files.readVersions();
     rows = files.openRows(database, fields.getFields(), request.fileOptions());
     tiedRows = new TiedRows(database, source.definition(), loadTimeMicros);

@@ -89,6 +89,24 @@ class JobOutputTest extends LoadFixture {
     assertThat(listKeys()).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"region=a/day=2", "region=b/day=1", "region=b"})
+  void replaceWithAnExpandedGlobIsRefusedBesideAnUnfinishedPartition(String partition) {
+    String file = writeRow("out/region=a/day=1/part-0.csv", 1);
+    writeRow("out/" + partition + "/_temporary/0/part-0.csv", 2);
+
+    assertThatThrownBy(
+            () -> loadFiles(target, LoadRequest.forPatterns(file).withMode(LoadMode.REPLACE)))
+        .hasMessageContainingAll(partition + " has _temporary", "quote its glob");
+
+    assertThat(target.replaces).isEmpty();
+    for (String pattern : List.of("/out/region=a/day=1", "/out/region=a/day=1/*.csv")) {
+      LoadRequest request = LoadRequest.forPatterns(directory + pattern).withMode(LoadMode.REPLACE);
+      assertThat(loadFiles(target, request).rowCount()).isOne();
+    }
+    assertThat(loadFiles(target, file).rowCount()).isOne();
+  }
+
   @Test
   void unfinishedHadoopCopyIsRefused() {
     writeRow("out/a.csv._COPYING_", 1);
