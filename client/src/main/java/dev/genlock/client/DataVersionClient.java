@@ -47,7 +47,9 @@ public final class DataVersionClient {
     }
     return ClientContext.convertResult(
         sendStep(request, options),
-        begun -> ReplaceLoad.start(client, context, writer, begun, options.caller()));
+        begun ->
+            ReplaceLoad.start(
+                client, context, writer, begun, options.caller(), request.needsValueChecks()));
   }
 
   /** Restores an archived data version, and returns once every shard serves it. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replace load in progress. No read sees its rows until it is sealed. It tells the registry that
@@ -29,6 +30,10 @@ public final class ReplaceLoad implements AutoCloseable {
   private final AdminRequest.GetDataChange query;
   private final AdminOptions options;
   private final WriteMode mode;
+
+  /** Null if the registry does not check the load's values. */
+  private final @Nullable LoadedColumns loadedColumns;
+
   private CompletableFuture<Long> savedRowCount = CompletableFuture.completedFuture(0L);
   private CompletableFuture<?> keepAlive = CompletableFuture.completedFuture(null);
   private volatile boolean sealing;
@@ -39,10 +44,13 @@ public final class ReplaceLoad implements AutoCloseable {
       ClientContext context,
       SourceWriter writer,
       DataChangeReply begun,
-      String caller) {
+      String caller,
+      boolean needsValueChecks) {
     this.client = client;
     this.context = context;
     this.writer = writer;
+    loadedColumns =
+        needsValueChecks ? new LoadedColumns(client, writer.getSource(), begun.changeId()) : null;
     query = DataVersionClient.createQuery(begun);
     options = AdminOptions.DEFAULT.withCaller(caller);
     mode =
@@ -55,8 +63,9 @@ public final class ReplaceLoad implements AutoCloseable {
       ClientContext context,
       SourceWriter writer,
       DataChangeReply begun,
-      String caller) {
-    ReplaceLoad load = new ReplaceLoad(client, context, writer, begun, caller);
+      String caller,
+      boolean needsValueChecks) {
+    ReplaceLoad load = new ReplaceLoad(client, context, writer, begun, caller, needsValueChecks);
     context.loop.execute(load::scheduleKeepAlive);
     return load;
   }
@@ -76,12 +85,12 @@ public final class ReplaceLoad implements AutoCloseable {
 
   /** Writes rows of the snapshot, which are dated up to its time. */
   public WriteResult write(List<? extends Map<String, ?>> rows) {
-    return context.await(() -> trackWrite(() -> writer.submitRows(rows, mode, true)));
+    return context.await(() -> trackWrite(() -> submitRows(rows, true)));
   }
 
   /** Like {@link #write}, but fails with OVERLOADED instead of waiting for buffer space. */
   public CompletableFuture<WriteResult> writeAsync(List<? extends Map<String, ?>> rows) {
-    return trackWrite(() -> writer.submitRows(rows, mode, false));
+    return trackWrite(() -> submitRows(rows, false));
   }
 
   /** Like {@link #writeAsync}, for a row block. */
@@ -91,7 +100,33 @@ public final class ReplaceLoad implements AutoCloseable {
 
   /** See {@link SourceWriter#writeBlockAsync(byte[], BitSet, WriteMode)}. */
   public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock, BitSet omittedCopies) {
-    return trackWrite(() -> writer.writeBlockAsync(rowBlock, omittedCopies, mode));
+    return trackWrite(
+        () -> {
+          CompletableFuture<WriteResult> write =
+              writer.writeBlockAsync(rowBlock, omittedCopies, mode);
+          if (!write.isCompletedExceptionally()) {
+            addLoadedRows(() -> rowBlock);
+          }
+          return write;
+        });
+  }
+
+  private CompletableFuture<WriteResult> submitRows(
+      List<? extends Map<String, ?>> rows, boolean waitForSpace) {
+    addLoadedRows(() -> writer.encodeRows(rows, 0));
+    return writer.submitRows(rows, mode, waitForSpace);
+  }
+
+  private void addLoadedRows(Supplier<byte[]> encodeRows) {
+    if (loadedColumns != null) {
+      loadedColumns.addRows(encodeRows);
+    }
+  }
+
+  private CompletableFuture<Void> recordLoadedColumns() {
+    return loadedColumns == null
+        ? CompletableFuture.completedFuture(null)
+        : loadedColumns.recordNames(options.caller());
   }
 
   private CompletableFuture<WriteResult> trackWrite(
@@ -156,6 +191,7 @@ public final class ReplaceLoad implements AutoCloseable {
     DataVersionClient versions = client.getDataVersionClient();
     return ClientContext.runFirst(
         savedRowCount
+            .thenCompose(rowCount -> recordLoadedColumns().thenApply(unused -> rowCount))
             .thenCompose(
                 rowCount ->
                     versions.sendStep(

@@ -7,13 +7,18 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.EventFanOut;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.CreatedTimeReply;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.serving.ClientRequest;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +53,7 @@ public final class SourceWriter {
   private final GroupingSplitter splitter;
   private final ConcurrentLinkedQueue<SourceRowEncoder> idleEncoders =
       new ConcurrentLinkedQueue<>();
+  private volatile @Nullable LoadedColumns lastLoadedColumns;
 
   SourceWriter(
       GenlockClient client,
@@ -118,6 +124,51 @@ public final class SourceWriter {
             recordAttempt(
                 rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller()));
     return context.await(() -> submitBlock(block, mode, true)).includeDroppedRows(rows.size());
+  }
+
+  /**
+   * Like {@link #write(List, AdminOptions)}, for rows of the replace load {@code load}, which
+   * another process may have begun and may seal.
+   */
+  public WriteResult writeSnapshotRows(
+      List<? extends Map<String, ?>> rows, DataChangeReply load, AdminOptions options) {
+    Instant asOf = load.generations().get(0).asOf();
+    byte[] block = encodeAllRows(rows, 0).toByteArray();
+    if (asOf != null) {
+      checkEventTimes(block, asOf);
+    }
+    WriteMode mode =
+        new WriteMode(
+            ClientRequest.WriteKind.REPLACE, ClientRequest.Writer.ofReplaceLoad(load.changeId()));
+    WriteResult result = write(rows, mode, options);
+    if (!options.dryRun()) {
+      LoadedColumns last = lastLoadedColumns;
+      LoadedColumns columns =
+          last != null && last.getChangeId() == load.changeId()
+              ? last
+              : new LoadedColumns(client, source, load.changeId());
+      lastLoadedColumns = columns;
+      columns.addRows(() -> block);
+      context.await(() -> columns.recordNames(options.caller()));
+    }
+    return result;
+  }
+
+  /** A shard refuses such a row too, but only after the other shards have saved theirs. */
+  private void checkEventTimes(byte[] block, Instant asOf) {
+    RowBlockReader row = new RowBlockReader(block);
+    for (int index = 0; row.next(); index++) {
+      long eventMicros = RowHeader.getEventTimeMicros(block, row.getRowOffset());
+      if (eventMicros > Timestamps.toMicros(asOf)) {
+        throw GenlockException.invalidArgument(
+            "rows[%d]: field %s: %s is after the load's as-of time %s"
+                .formatted(
+                    index,
+                    source.definition().timestampField(),
+                    Timestamps.format(eventMicros),
+                    asOf));
+      }
+    }
   }
 
   /** Like {@link #write(List)}, but fails with OVERLOADED instead of waiting for buffer space. */
@@ -355,6 +406,16 @@ public final class SourceWriter {
    * key's rows with equal times, only the last is encoded.
    */
   public byte[] encodeRows(List<? extends Map<String, ?>> rows, long createdMicros) {
+    RowBlockWriter block = encodeAllRows(rows, createdMicros);
+    GroupingSplitter.checkRowSizes(source, block);
+    byte[] encoded = block.toByteArray();
+    dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
+    RowBlockWriter lastRows =
+        block.getRowCount() > 1 && !splitter.hasCopies() ? RowTies.removeEarlierRows(block) : block;
+    return lastRows.getRowCount() == block.getRowCount() ? encoded : lastRows.toByteArray();
+  }
+
+  private RowBlockWriter encodeAllRows(List<? extends Map<String, ?>> rows, long createdMicros) {
     SourceRowEncoder idleEncoder = idleEncoders.poll();
     SourceRowEncoder encoder =
         idleEncoder != null ? idleEncoder : new SourceRowEncoder(source.definition());
@@ -367,12 +428,7 @@ public final class SourceWriter {
       throw e.withContext("rows[" + block.getRowCount() + "]");
     }
     idleEncoders.add(encoder);
-    GroupingSplitter.checkRowSizes(source, block);
-    byte[] encoded = block.toByteArray();
-    dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
-    RowBlockWriter lastRows =
-        block.getRowCount() > 1 && !splitter.hasCopies() ? RowTies.removeEarlierRows(block) : block;
-    return lastRows.getRowCount() == block.getRowCount() ? encoded : lastRows.toByteArray();
+    return block;
   }
 
   private void checkCorrectable() {

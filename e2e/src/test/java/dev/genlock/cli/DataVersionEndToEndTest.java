@@ -278,6 +278,52 @@ class DataVersionEndToEndTest {
   }
 
   @Test
+  void refusedHttpCallOfAReplaceLoadSavesNoRow() throws IOException {
+    applySource("partial");
+    GatewayClient gateway = new GatewayClient(cluster.getProcesses().getUrl().toString());
+    String changePath = beginHttpReplace(gateway, "partial", DAY_2);
+    Map<String, Object> body =
+        Map.of(
+            "rows",
+            IntStream.rangeClosed(1, 20)
+                .mapToObj(key -> createRow(key, key < 20 ? DAY_1 : DAY_3, 100))
+                .toList());
+
+    for (String query : List.of("?dry_run=true", "")) {
+      assertThatThrownBy(() -> gateway.post(changePath + "/rows" + query, body))
+          .hasMessageContainingAll("rows[19]", "as-of time");
+    }
+
+    gateway.post(changePath + "/seal", Map.of("row_count", 0));
+    assertThat(readCredits("partial@1")).containsOnly(NOT_FOUND);
+  }
+
+  @Test
+  void httpLoadWhoseOnlyValueIsOverwrittenMeanwhileIsServed() throws IOException {
+    applySource("sparse");
+    replace("sparse_stats@1", writeSnapshot(DAY_1, 100, 1, 2));
+    GatewayClient gateway = new GatewayClient(cluster.getProcesses().getUrl().toString());
+    String changePath = beginHttpReplace(gateway, "sparse", DAY_2);
+    Map<String, Object> nullRow = new HashMap<>(createRow(2, DAY_2, 100));
+    nullRow.put("credit", null);
+    gateway.post(changePath + "/rows", Map.of("rows", List.of(createRow(1, DAY_2, 200), nullRow)));
+    gateway.post(
+        "/v1/sources/sparse_stats/generations/1/rows",
+        Map.of("rows", List.of(createRow(1, DAY_3, 300))));
+
+    assertThat(gateway.post(changePath + "/seal", Map.of("row_count", 2)).path("state").asString())
+        .isEqualTo("SERVED");
+  }
+
+  /** Returns the path of the change. */
+  private static String beginHttpReplace(GatewayClient gateway, String name, Object asOf) {
+    String path = "/v1/sources/" + name + "_stats/generations/1";
+    return path
+        + "/data-changes/"
+        + gateway.post(path + "/replace", Map.of("as_of", asOf, "row_count", 20)).path("change_id");
+  }
+
+  @Test
   void restoredClusterHasTheServedVersionWithItsFloorAndCorrections() throws IOException {
     applySource("saved");
     replace("saved_stats@1", writeSnapshot(DAY_1, 100, 1, 2, 3));

@@ -14,14 +14,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Replace loads that do not come from the file loader. */
@@ -64,7 +62,6 @@ class ReplaceValueCheckTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "writes-hide-loaded-values", withExceptions = CompletionException.class)
   void loadedValuesOfKeysThatAreWrittenDuringTheLoadSuffice() {
     ReplaceLoad load = stageRows(null, key -> key < 10 ? "value" : null);
     runForMillis(1000);

@@ -7,6 +7,7 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -107,6 +108,14 @@ public final class ColumnProfiles {
   public synchronized boolean hasOnlyNulls(String name) {
     return IntStream.range(0, samples.length)
         .anyMatch(column -> nullCounts[column] == rowCount && layout.getName(column).equals(name));
+  }
+
+  /** Returns the names of the columns in which a row so far has a value. */
+  public synchronized List<String> listColumnsWithValues() {
+    return IntStream.range(0, samples.length)
+        .filter(column -> nullCounts[column] < rowCount)
+        .mapToObj(layout::getName)
+        .toList();
   }
 
   /** Returns the profiles by column name, in the source's order, or none without a row. */

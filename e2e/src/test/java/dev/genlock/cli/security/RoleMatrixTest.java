@@ -136,6 +136,7 @@ class RoleMatrixTest {
       DESCRIBE_SOURCE GetSource GetDataVersions
       DESCRIBE_MANIFEST GetManifest
       WRITE BeginLoad SealLoad BeginReplace SealReplace AbandonDataChange RollBackSource GetDataChange
+      WRITE RecordLoadedColumns
       WRITE GetRecordedWrite RecordWrite RecordCorrection OpenWriter CheckpointWriter CloseWriter
       ADMIN DeclareComplete CollectGarbage Erase ExportErasures ImportErasures DropErasures
       ADMIN ExportCatalog GetCatalogPart UploadCatalogPart BeginRestore FinishRestore

@@ -124,7 +124,7 @@ public final class SourceRoutes {
       // The query keeps the load alive, and makes this client's writes wait for its epoch.
       DataChangeReply change = DataVersionRoutes.fetchChange(client, request).requireNotFailed();
       client.requireEpoch(change.epoch());
-      identity = ClientRequest.Writer.ofReplaceLoad(change.changeId());
+      return writers.getWriter(source, body.revision()).writeSnapshotRows(rows, change, options);
     }
     SourceWriter writer = writers.getWriter(source, body.revision());
     if (!body.overwrite()) {

@@ -489,6 +489,13 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /**
+   * States that rows of a replace load have values in the columns {@code columnNames}. The shards
+   * do not see the loaded row of a key that is written during the load.
+   */
+  record RecordLoadedColumns(String source, int generation, int changeId, List<String> columnNames)
+      implements DataChangeStep {}
+
   /** States that all {@code rowCount} rows are saved. The registry then finishes the load alone. */
   record SealReplace(String source, int generation, int changeId, long rowCount)
       implements DataChangeStep {}

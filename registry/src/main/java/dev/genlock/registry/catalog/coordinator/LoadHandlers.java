@@ -7,6 +7,7 @@ import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.generation.ReplaceValueCheck;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.util.List;
@@ -28,6 +29,9 @@ final class LoadHandlers {
             .setPreparation(LoadHandlers::prepareDataChange),
         RequestHandler.forChange(AdminRequest.RollBackSource.class)
             .setPreparation(LoadHandlers::prepareDataChange),
+        RequestHandler.forChange(AdminRequest.RecordLoadedColumns.class)
+            .setExecution(
+                (request, command) -> ReplaceValueCheck.recordColumns(command.editor, request)),
         RequestHandler.forChange(AdminRequest.SealReplace.class)
             .setExecution(
                 (request, command) -> DataChangeManager.sealReplace(command.editor, request)),

@@ -154,7 +154,8 @@ public final class DataChangeManager {
             request.files().size(),
             null,
             request.completeSince(),
-            request.maxNullFraction()));
+            request.maxNullFraction(),
+            List.of()));
   }
 
   private static DataChange stageRollback(
@@ -245,10 +246,7 @@ public final class DataChangeManager {
       }
       DataChange.Load load = Objects.requireNonNull(change.load()).withRowCount(request.rowCount());
       editor.editDataHistory(
-          request.source(),
-          history ->
-              history.withPending(
-                  new DataChange(change.id(), change.caller(), change.parts(), load, List.of())));
+          request.source(), history -> history.withPending(change.withLoad(load)));
     }
     return describeChange(editor, request.source(), request.changeId());
   }

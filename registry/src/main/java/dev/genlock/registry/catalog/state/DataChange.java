@@ -40,6 +40,7 @@ public record DataChange(
    * @param files the first few of {@code fileCount}
    * @param rowCount null until the rows are all saved
    * @param completeSince from when it holds every event of an event source, or null
+   * @param columnsWithValues those in which its writers have sent a value
    */
   @Copyable
   public record Load(
@@ -53,11 +54,20 @@ public record DataChange(
       int fileCount,
       @Nullable Long rowCount,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxNullFraction)
-      implements DataChangeLoadBuilder.With {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double maxNullFraction,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columnsWithValues)
+      implements DataChangeLoadBuilder.With {
+    public Load {
+      columnsWithValues = columnsWithValues == null ? List.of() : List.copyOf(columnsWithValues);
+    }
+  }
 
   public DataChange withParts(List<Part> newParts) {
     return new DataChange(id, caller, List.copyOf(newParts), load, warnings);
+  }
+
+  public DataChange withLoad(Load newLoad) {
+    return new DataChange(id, caller, parts, newLoad, warnings);
   }
 
   public DataChange withWarnings(List<String> newWarnings) {
