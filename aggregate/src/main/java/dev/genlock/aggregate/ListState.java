@@ -59,9 +59,17 @@ final class ListState extends State {
     return index == 0 || events[index - 1].compareOrder(event) != 0;
   }
 
-  @Override
-  boolean ignoresOlderInputs() {
-    return !isOldestFirst && size == events.length;
+  int getSize() {
+    return size;
+  }
+
+  boolean isFull() {
+    return size == events.length;
+  }
+
+  /** Returns the time of the last element of a list that is not empty. */
+  long getLastMicros() {
+    return events[size - 1].timeMicros;
   }
 
   @Override

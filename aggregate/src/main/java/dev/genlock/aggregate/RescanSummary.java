@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * position updates its partial state, and a later slice finds any other write in the cursor.
  */
 abstract class RescanSummary extends Summary {
-  /** Stands for the tile index of a state that covers all tiles. */
-  static final long ALL_TILES = Long.MAX_VALUE;
 
   private final class Rescan {
     final long tileIndex;
@@ -27,8 +25,7 @@ abstract class RescanSummary extends Summary {
 
     void restart() {
       state.clear();
-      position.timeMicros =
-          tileIndex == ALL_TILES ? Long.MAX_VALUE : accumulator.getTileEndMicros(tileIndex);
+      position.timeMicros = accumulator.getTileEndMicros(tileIndex);
       position.id.setCode(Long.MIN_VALUE);
     }
 
@@ -37,14 +34,13 @@ abstract class RescanSummary extends Summary {
     }
 
     /** Returns the unused part of {@code maxEventCount}, or -1 if events remain. */
-    int scanEvents(EventCursor cursor, int maxEventCount) {
-      long firstTileIndex = tileIndex == ALL_TILES ? minTileIndex : tileIndex;
+    int scanEvents(int row, EventCursor cursor, int maxEventCount) {
       cursor.seekBefore(position);
       for (int remainingCount = maxEventCount - 1; remainingCount >= 0; remainingCount--) {
-        if (state.ignoresOlderInputs()
+        if (isRescanComplete(row, state)
             || !cursor.readPrevious(event)
-            || accumulator.getTileIndex(event.timeMicros) < firstTileIndex) {
-          state.mergeRollups(cursor, firstTileIndex, tileIndex);
+            || accumulator.getTileIndex(event.timeMicros) < tileIndex) {
+          state.mergeRollups(cursor, tileIndex, tileIndex);
           return remainingCount;
         }
         state.add(event);
@@ -64,18 +60,31 @@ abstract class RescanSummary extends Summary {
     super(accumulator, subclassWordCount);
   }
 
-  /** Returns the tile index of the state that holds the inputs of {@code row}. */
-  long getStateTileIndex(int row) {
-    return getTileIndex(row);
-  }
-
   abstract void addToState(int row, Event event);
 
   /** See {@link State#subtractInput}. */
   abstract boolean subtractFromState(int row, Event event);
 
-  /** Installs the result of a rescan. {@code row} is 0 for {@link #ALL_TILES}. */
+  /** Installs the result of a rescan. */
   abstract void replaceState(int row, State state);
+
+  /** Takes the place of {@link #addToState} while the tile at {@code row} is rescanned. */
+  void recordInput(int row, Event event) {}
+
+  /** Returns whether no older event of the tile at {@code row} can change {@code state}. */
+  boolean isRescanComplete(int row, State state) {
+    return false;
+  }
+
+  /** Called after the last pending rescan. It may start another. */
+  void onRescansFinished() {}
+
+  final void startRescan(int row) {
+    if (rescans == null) {
+      rescans = new ArrayList<>();
+    }
+    rescans.add(new Rescan(getTileIndex(row)));
+  }
 
   @Override
   final void insertInput(int row, Event event) {
@@ -83,7 +92,10 @@ abstract class RescanSummary extends Summary {
     Rescan rescan = findRescan(row);
     if (rescan == null) {
       addToState(row, event);
-    } else if (rescan.hasPassed(event)) {
+      return;
+    }
+    recordInput(row, event);
+    if (rescan.hasPassed(event)) {
       rescan.state.addInput(event);
     }
   }
@@ -93,10 +105,7 @@ abstract class RescanSummary extends Summary {
     Rescan rescan = findRescan(row);
     if (rescan == null) {
       if (!subtractFromState(row, event)) {
-        if (rescans == null) {
-          rescans = new ArrayList<>();
-        }
-        rescans.add(new Rescan(getStateTileIndex(row)));
+        startRescan(row);
       }
     } else if (rescan.hasPassed(event) && !rescan.state.subtractInput(event)) {
       rescan.restart();
@@ -120,9 +129,9 @@ abstract class RescanSummary extends Summary {
     int remainingCount = maxItemCount;
     while (rescans != null && remainingCount > 0) {
       Rescan rescan = rescans.getLast();
-      int row = rescan.tileIndex == ALL_TILES ? 0 : findRow(rescan.tileIndex);
-      if (rescan.tileIndex == ALL_TILES || isRowOfTile(row, rescan.tileIndex)) {
-        remainingCount = rescan.scanEvents(cursor, remainingCount);
+      int row = findRow(rescan.tileIndex);
+      if (isRowOfTile(row, rescan.tileIndex)) {
+        remainingCount = rescan.scanEvents(row, cursor, remainingCount);
         if (remainingCount < 0) {
           return;
         }
@@ -131,6 +140,7 @@ abstract class RescanSummary extends Summary {
       rescans.removeLast();
       if (rescans.isEmpty()) {
         rescans = null;
+        onRescansFinished();
       }
     }
   }
@@ -138,7 +148,7 @@ abstract class RescanSummary extends Summary {
   private @Nullable Rescan findRescan(int row) {
     if (rescans != null) {
       for (Rescan rescan : rescans) {
-        if (rescan.tileIndex == getStateTileIndex(row)) {
+        if (rescan.tileIndex == getTileIndex(row)) {
           return rescan;
         }
       }

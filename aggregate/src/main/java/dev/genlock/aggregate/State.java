@@ -72,11 +72,6 @@ abstract class State {
     return false;
   }
 
-  /** Returns whether no event that is older than those added can change the inputs. */
-  boolean ignoresOlderInputs() {
-    return false;
-  }
-
   abstract void clearInputs();
 
   /**

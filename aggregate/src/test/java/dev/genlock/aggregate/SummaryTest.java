@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SummaryTest {
@@ -36,6 +37,25 @@ class SummaryTest {
     }
     assertThat(sliceCount).isEqualTo(10);
     assertThat(key.readBothWays(aggregate, MINUTE)).isEqualTo(Outcome.of(2999L));
+  }
+
+  /** The list never fills, because the column has fewer values than its limit. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "7, 1001"})
+  void retractionFromAListReadsAtMostItsTile(long retractedValue, int maxReadCount) {
+    Aggregate aggregate = TestFeature.of(AggregateFunction.LAST_DISTINCT, INT64).createAggregate();
+    TestKey key = new TestKey(aggregate.accumulator());
+    for (long i = 0; i < 3000; i++) {
+      key.put(new TestEvent(i / 1000 * MINUTE, i, 1L));
+    }
+    key.put(new TestEvent(2 * MINUTE, 3000L, retractedValue));
+    key.remove(new TestEvent(2 * MINUTE, 3000L, null));
+
+    key.readEventCount = 0;
+    assertThat(key.summary.repair(key, 10_000)).isTrue();
+
+    assertThat(key.readEventCount).isLessThanOrEqualTo(maxReadCount);
+    assertThat(key.readBothWays(aggregate, 2 * MINUTE)).isEqualTo(Outcome.of(1L));
   }
 
   @Test
