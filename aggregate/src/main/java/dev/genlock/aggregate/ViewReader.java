@@ -196,6 +196,11 @@ public final class ViewReader {
     }
   }
 
+  /** Returns how many states a scan updates for one event, at most. */
+  public int getStateCount() {
+    return states.length;
+  }
+
   /** Computes the row from {@code rows}, which must be before the newest event. */
   public Outcome scanEvents(EventRows rows, int maxEventCount) {
     return computeRow(rows, maxEventCount, null);

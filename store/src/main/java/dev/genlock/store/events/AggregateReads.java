@@ -23,6 +23,7 @@ public final class AggregateReads {
   private final IdentityHashMap<AggregateSelection, ViewReader> readers = new IdentityHashMap<>();
   private final KeyCursor cursor = new KeyCursor();
   private boolean isSummaryMissing;
+  private long updateCount;
 
   /**
    * Returns the reader that holds the row of a lookup, or null if the key cannot be read now.
@@ -48,6 +49,7 @@ public final class AggregateReads {
       lookups.copyRange(lookup, 0, recordLength, record.reserve(recordLength));
     }
     record.open(Math.max(0, recordLength));
+    long firstRowCount = cursor.decodedRowCount;
     Outcome outcome;
     if (record.isHead()) {
       LargeKey largeKey = largeKeys.findKey(record.chunk, key, keyOffset, keyLength);
@@ -56,8 +58,14 @@ public final class AggregateReads {
     } else {
       outcome = scanKey(null, reader);
     }
+    updateCount += (cursor.decodedRowCount - firstRowCount) * reader.getStateCount();
     isSummaryMissing = outcome == Outcome.TOO_MANY_EVENTS;
     return outcome == Outcome.COMPLETE ? reader : null;
+  }
+
+  /** Returns the work of all reads so far. An update adds one scanned event to one accumulator. */
+  public long getUpdateCount() {
+    return updateCount;
   }
 
   /** Returns whether the last key was too large to scan, and its summary could not be read. */

@@ -10,6 +10,9 @@ final class KeyCursor implements EventRows {
   /** Whether a chunk was missing, because the key changed or its table was dropped meanwhile. */
   boolean hasLostChunk;
 
+  /** The rows that the cursor has decoded since its creation. */
+  long decodedRowCount;
+
   private final ChunkIndex index = new ChunkIndex();
   private @Nullable LargeKey key;
 
@@ -68,6 +71,7 @@ final class KeyCursor implements EventRows {
   boolean moveToPreviousRow() {
     while (true) {
       if (reader.readEvent()) {
+        decodedRowCount++;
         if (end == null) {
           return true;
         } else if (reader.event.compareTo(end) < 0) {

@@ -22,6 +22,9 @@ final class TableSummaries {
   /** The events that a repair visits before it yields. */
   private static final int REPAIR_SLICE_EVENT_COUNT = 2048;
 
+  /** With this many unfinished summaries, a key that can be scanned must ask again later. */
+  private static final int MAX_OPTIONAL_BACKLOG = 256;
+
   /** The heap of a resident key, a {@link KeySummary} and its cached row. */
   private static final int SUMMARY_OVERHEAD_BYTES = 512;
 
@@ -109,7 +112,11 @@ final class TableSummaries {
       }
     }
     for (LargeKeySet.SummaryRequest request; (request = keys.pollRequest()) != null; ) {
-      LargeKey key = keys.tryRetainCurrent(request.key());
+      boolean isRequired = request.key().eventCount >= EAGER_EVENT_COUNT;
+      LargeKey key =
+          isRequired || unfinished.size() < MAX_OPTIONAL_BACKLOG
+              ? keys.tryRetainCurrent(request.key())
+              : null;
       if (key != null) {
         startSummary(key, request.view());
         releasableKeys.add(key);

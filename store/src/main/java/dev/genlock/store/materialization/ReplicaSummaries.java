@@ -4,6 +4,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.events.EventTable;
 import dev.genlock.store.events.SummaryMaintainer;
 import dev.genlock.store.materialization.generation.GenerationIndex;
+import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
@@ -16,23 +17,26 @@ import java.util.function.BiConsumer;
 
 /** Tells the {@link SummaryMaintainer} of a loop which views its replicas have completed. */
 final class ReplicaSummaries {
-  private static final long SLICE_INTERVAL_NANOS = 1_000_000;
+  private static final long MIN_SLICE_DELAY_NANOS = 1_000_000;
 
+  private final EventLoop loop;
   private final ReplicaSet replicas;
   private final GenerationIndex generations;
   private final SummaryMaintainer maintainer;
+  private long sliceStartNanos;
 
   ReplicaSummaries(
       EventLoop loop, ReplicaSet replicas, GenerationIndex generations, int loopCount) {
+    this.loop = loop;
     this.replicas = replicas;
     this.generations = generations;
     maintainer =
         new SummaryMaintainer(
-            slice -> loop.schedule(SLICE_INTERVAL_NANOS, slice),
-            Runtime.getRuntime().maxMemory() / 4 / loopCount);
+            this::scheduleSlice, Runtime.getRuntime().maxMemory() / 4 / loopCount);
   }
 
   void update(long clusterTimeMicros) {
+    sliceStartNanos = loop.getNanoTime();
     maintainer.update(this::listTables, clusterTimeMicros);
   }
 
@@ -43,6 +47,17 @@ final class ReplicaSummaries {
     }
     update(clusterTimeMicros);
     return view.transform == null || !maintainer.isBuilding(view.transform);
+  }
+
+  /** Leaves the loop two thirds of its time, however long the last slice has taken. */
+  private void scheduleSlice(Runnable slice) {
+    long delayNanos = 2 * (loop.getNanoTime() - sliceStartNanos);
+    loop.schedule(
+        Math.clamp(delayNanos, MIN_SLICE_DELAY_NANOS, ReplicaContext.TICK_NANOS),
+        () -> {
+          sliceStartNanos = loop.getNanoTime();
+          slice.run();
+        });
   }
 
   private void listTables(BiConsumer<EventTable, List<ViewTransform>> consumer) {

@@ -100,6 +100,11 @@ final class AggregateProjection {
     return reader;
   }
 
+  /** See {@link AggregateReads#getUpdateCount}. */
+  long getUpdateCount() {
+    return reads.getUpdateCount();
+  }
+
   /** Returns why a lookup in the range was refused, or null if no cause is recorded. */
   @Nullable String findRefusal(int firstLookup, int lookupEnd) {
     Map.Entry<Integer, String> refusal = refusalsByLookup.ceilingEntry(firstLookup);

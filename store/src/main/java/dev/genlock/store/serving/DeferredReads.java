@@ -146,7 +146,8 @@ final class DeferredReads {
             () -> {
               plan = executor.planner.checkRequest(0, this::isCaughtUp);
               voterRows = executor.planner.delayCheck.copyVoterRows();
-            });
+            },
+            null);
       }
       if (!hasRenewed && awaitedShards.isEmpty() && needsNewerImage(plan, view, request, 0)) {
         awaitRenewal();

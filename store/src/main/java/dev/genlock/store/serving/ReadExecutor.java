@@ -10,11 +10,13 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.lease.Lease;
+import dev.genlock.store.serving.ScanBudget.Verdict;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.TableFactory;
 import dev.genlock.transform.ViewProjector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +43,12 @@ final class ReadExecutor {
   private final ServingMetrics metrics;
 
   final ReadPlanner planner = new ReadPlanner();
+  final ScanBudget scanBudget;
 
   private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
   private final boolean[] hasUnreadableRow = new boolean[ReadPlanner.MAX_REQUEST_COUNT];
+
+  private final Verdict[] verdicts = new Verdict[ReadPlanner.MAX_REQUEST_COUNT];
   private final RowProjection projection = new RowProjection(planner.lookups);
   private final AggregateProjection aggregates;
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
@@ -59,6 +64,7 @@ final class ReadExecutor {
     this.loop = loop;
     this.replyBudget = replyBudget;
     this.metrics = metrics;
+    scanBudget = new ScanBudget(loop);
     memoryReader = memory.registerReader();
     aggregates = new AggregateProjection(loop, planner);
   }
@@ -70,8 +76,15 @@ final class ReadExecutor {
    * @param pendingCheck runs {@link ReadPlanner#checkRequest} for each. No other code may do that,
    *     because a row that becomes pending is overwritten in place as soon as the reads that had
    *     entered the table memory have left.
+   * @param postpone takes over the request with that index, which must wait for {@link
+   *     #scanBudget}. If it is null, such a request is refused.
    */
-  void execute(ServingView view, byte[] buffer, long receivedNanos, Runnable pendingCheck) {
+  void execute(
+      ServingView view,
+      byte[] buffer,
+      long receivedNanos,
+      Runnable pendingCheck,
+      @Nullable IntConsumer postpone) {
     if (planner.requestCount == 0) {
       return;
     }
@@ -79,6 +92,9 @@ final class ReadExecutor {
     try {
       pendingCheck.run();
       aggregates.beginBatch(view.getLease());
+      if (planner.hasAggregates) {
+        scanBudget.endIdleTime();
+      }
       copyRows(buffer);
     } finally {
       memoryReader.exit();
@@ -86,14 +102,22 @@ final class ReadExecutor {
     int count = planner.requestCount;
     int lookupCount = planner.lookupCount;
     int answeredCount = count;
+    boolean hasAggregates = planner.hasAggregates;
     planner.clear();
     // The clock is read after the rows: a pause in between must not produce an answer.
     long nowNanos = loop.getNanoTime();
+    if (hasAggregates) {
+      scanBudget.beginIdleTime(nowNanos);
+    }
     long leaseNowNanos = nowNanos + loop.getSuspendedNanos();
     long clusterTimeMicros = view.getLease().getClusterTimeMicros(nowNanos);
     for (int i = 0; i < count; i++) {
       int start = i == 0 ? 0 : replyEnds[i - 1];
       ServingRoute route = planner.routes[i];
+      if (postpone != null && verdicts[i] == Verdict.POSTPONE) {
+        postpone.accept(i);
+        route = null;
+      }
       if (route == null) {
         answeredCount--;
         lookupCount -= planner.lookupEnds[i] - (i == 0 ? 0 : planner.lookupEnds[i - 1]);
@@ -107,6 +131,12 @@ final class ReadExecutor {
         sendError(view, planner.requestIds[i], ErrorCode.NOT_READER, sink);
       } else if (!lease.isValid(leaseNowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
+      } else if (verdicts[i] != Verdict.CONTINUE) {
+        sendScanRefusal(
+            view,
+            planner.requestIds[i],
+            verdicts[i] == Verdict.TOO_LARGE ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
+            sink);
       } else if (hasUnreadableRow[i]) {
         metrics.incompleteReads.increment();
         String cause =
@@ -152,8 +182,10 @@ final class ReadExecutor {
     int position = 0;
     int lookup = 0;
     int touchedEnd = 0;
+
     for (int i = 0; i < planner.requestCount; i++) {
       hasUnreadableRow[i] = false;
+      verdicts[i] = Verdict.CONTINUE;
       if (planner.routes[i] == null) {
         lookup = planner.lookupEnds[i];
         replyEnds[i] = position;
@@ -163,7 +195,14 @@ final class ReadExecutor {
       reserveOutput(position);
       hasSkippedRow = false;
       int firstLookup = lookup;
+      scanBudget.beginRequest(aggregates.getUpdateCount());
       for (; lookup < planner.lookupEnds[i] && position <= MAX_OUTPUT_BYTES; lookup++) {
+        if (planner.hasAggregates) {
+          verdicts[i] = scanBudget.checkRequest(aggregates.getUpdateCount());
+          if (verdicts[i] != Verdict.CONTINUE) {
+            break;
+          }
+        }
         if (lookup >= touchedEnd) {
           touchedEnd = Math.min(lookup + LookupBatch.WINDOW_SIZE, planner.lookupCount);
           planner.lookups.findRecords(lookup, touchedEnd);
@@ -177,6 +216,7 @@ final class ReadExecutor {
         LittleEndian.putInt(output, position, length);
         position += Integer.BYTES + Math.max(0, length);
       }
+      scanBudget.endRequest(aggregates.getUpdateCount());
       if (planner.listsDataVersions[i]) {
         position = putDataVersions(firstLookup, lookup, position);
       }
@@ -246,6 +286,15 @@ final class ReadExecutor {
     reserveOutput(outputOffset + reader.getRowLength());
     System.arraycopy(reader.getRow(), 0, output, outputOffset, reader.getRowLength());
     return reader.getRowLength();
+  }
+
+  void sendScanRefusal(ServingView view, int requestId, ErrorCode code, ReplySink sink) {
+    String cause =
+        code == ErrorCode.OVERLOADED
+            ? "the node is busy with reads that scan many events"
+            : "the aggregates of a read may scan at most %d events times functions on one node"
+                .formatted(ScanBudget.MAX_UPDATE_COUNT);
+    sendError(view, requestId, code, cause + "; read fewer keys or features in each call", sink);
   }
 
   void sendError(ServingView view, int requestId, ErrorCode code, ReplySink sink) {

@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.Arrays;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class ReadQueue {
       new ClientConnection[ReadPlanner.MAX_REQUEST_COUNT];
   private final int[] offsets = new int[senders.length + 1];
   private final int[] plannedRequests = new int[senders.length];
+  private final PostponedReads postponedReads;
   private int requestCount;
   private long firstReceivedNanos;
   private boolean passEndScheduled;
@@ -32,6 +34,8 @@ final class ReadQueue {
     this.loop = loop;
     this.executor = executor;
     this.currentView = currentView;
+    postponedReads =
+        new PostponedReads(loop, executor.scanBudget, this::answerPostponed, this::refusePostponed);
   }
 
   void add(ClientConnection sender, byte[] frame, int offset, int length) {
@@ -41,13 +45,11 @@ final class ReadQueue {
     if (requestCount == 0) {
       firstReceivedNanos = loop.getNanoTime();
     }
-    senders[requestCount++] = sender;
     if (length > BUFFER_BYTES) {
-      offsets[0] = offset;
-      offsets[1] = offset + length;
-      answerRequests(frame);
+      answerAlone(sender, frame, offset, length);
       return;
     }
+    senders[requestCount++] = sender;
     System.arraycopy(frame, offset, buffer, offsets[requestCount - 1], length);
     offsets[requestCount] = offsets[requestCount - 1] + length;
     if (!passEndScheduled) {
@@ -93,8 +95,43 @@ final class ReadQueue {
       }
     }
     planner.prefetchTables();
-    executor.execute(view, frames, firstReceivedNanos, () -> checkPendingKeys(view, frames));
+    executor.execute(
+        view,
+        frames,
+        firstReceivedNanos,
+        () -> checkPendingKeys(view, frames),
+        planned -> postponeRequest(frames, plannedRequests[planned]));
     return next;
+  }
+
+  private void postponeRequest(byte[] frames, int index) {
+    postponedReads.addRead(
+        new PostponedReads.Read(
+            Objects.requireNonNull(senders[index]),
+            Arrays.copyOfRange(frames, offsets[index], offsets[index + 1]),
+            firstReceivedNanos));
+  }
+
+  private void answerPostponed(PostponedReads.Read read) {
+    answerRequests(buffer);
+    firstReceivedNanos = read.receivedNanos();
+    answerAlone(read.sender(), read.request(), 0, read.request().length);
+  }
+
+  private void refusePostponed(PostponedReads.Read read) {
+    executor.sendScanRefusal(
+        currentView.get(),
+        ReadExecutor.getRequestId(read.request(), 0),
+        ErrorCode.OVERLOADED,
+        read.sender().directSink);
+  }
+
+  /** The queue must be empty. */
+  private void answerAlone(ClientConnection sender, byte[] frame, int offset, int length) {
+    senders[requestCount++] = sender;
+    offsets[0] = offset;
+    offsets[1] = offset + length;
+    answerRequests(frame);
   }
 
   private void checkPendingKeys(ServingView view, byte[] frames) {

@@ -135,7 +135,7 @@ class FeatureSelectionTest {
     if (plan != ReadPlanner.Plan.PLANNED) {
       return plan.errorCode.getWireNumber();
     }
-    executor.execute(view, request.array(), 0, () -> {});
+    executor.execute(view, request.array(), 0, () -> {}, null);
     return reply[ReadFrames.REPLY_STATUS_OFFSET];
   }
 

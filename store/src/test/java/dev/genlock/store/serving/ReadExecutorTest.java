@@ -62,7 +62,7 @@ class ReadExecutorTest {
           (frame, offset, _) -> replyStatus = frame[offset + ReadFrames.REPLY_STATUS_OFFSET];
       executor.planner.addWaitingRequest(view, Principal.TRUSTED, sink, request);
       executor.planner.checkRequest(0, _ -> false);
-      executor.execute(view, request, 0, () -> interruption.accept(view));
+      executor.execute(view, request, 0, () -> interruption.accept(view), null);
     }
     return replyStatus;
   }
