@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockCache {
   private static final int READ_AHEAD_BLOCK_COUNT = 16;
-  private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
-  private static final long MAX_BYTES = 24 << 20;
+
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final EventLoop loop;
+  private final long maxBytes;
   private final BiConsumer<Block, Consumer<byte @Nullable []>> reader;
   private final Map<Block, Entry> entries = new HashMap<>();
 
@@ -40,7 +40,8 @@ final class BlockCache {
     boolean isRecentlyUsed;
   }
 
-  BlockCache(EventLoop loop, BiConsumer<Block, Consumer<byte @Nullable []>> reader) {
+  BlockCache(EventLoop loop, long maxBytes, BiConsumer<Block, Consumer<byte @Nullable []>> reader) {
+    this.maxBytes = maxBytes;
     this.loop = loop;
     this.reader = reader;
   }
@@ -49,7 +50,7 @@ final class BlockCache {
   byte @Nullable [] findRows(List<Block> blocks, int index) {
     Entry current = loadBlock(blocks.get(index));
     int endIndex = Math.min(blocks.size(), index + READ_AHEAD_BLOCK_COUNT);
-    for (int next = index + 1; next < endIndex && byteCount < MAX_READ_AHEAD_BYTES; next++) {
+    for (int next = index + 1; next < endIndex && byteCount < maxBytes * 2 / 3; next++) {
       loadBlock(blocks.get(next));
     }
     return current.rows;
@@ -76,7 +77,7 @@ final class BlockCache {
   }
 
   private void startReads() {
-    while (!waitingEntries.isEmpty() && byteCount < MAX_BYTES) {
+    while (!waitingEntries.isEmpty() && byteCount < maxBytes) {
       Map.Entry<Block, Entry> first = waitingEntries.pollFirstEntry();
       byteCount += first.getKey().length();
       reader.accept(first.getKey(), rows -> first.getValue().rows = rows);

@@ -18,6 +18,9 @@ public final class RowFileSet {
   /** The limit on the write queue, in blocks. */
   public static final int MAX_QUEUED_BLOCK_COUNT = 32;
 
+  private static final long MAX_CACHED_BYTES =
+      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 32);
+
   final RowFileIo io;
   final BlockCache cache;
 
@@ -33,7 +36,7 @@ public final class RowFileSet {
     this.loop = loop;
     this.io = io;
     this.blockBytes = blockBytes;
-    cache = new BlockCache(loop, this::readBlock);
+    cache = new BlockCache(loop, MAX_CACHED_BYTES, this::readBlock);
   }
 
   public int getBlockBytes() {

@@ -92,7 +92,11 @@ final class BackgroundWork {
     }
     Stream.concat(backfills.stream(), merges.stream())
         .filter(BackgroundTask::holdsRows)
-        .forEach(node.costlyTasks::add);
+        .forEach(
+            task -> {
+              node.costlyTasks.add(task);
+              node.tasksWithRows.add(task);
+            });
     sweeper.updateSources(role == ShardRole.STABLE ? tables.sources : List.of(), nowNanos);
   }
 

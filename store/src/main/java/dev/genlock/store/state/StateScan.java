@@ -20,7 +20,7 @@ public final class StateScan {
   private final CheckpointHeader header;
   private final boolean includesArchives;
   private final ArrayDeque<SourceCopy> sourceCopies = new ArrayDeque<>();
-  private final RowBlockWriter chunk = new RowBlockWriter();
+  private RowBlockWriter chunk = new RowBlockWriter();
 
   private static final class SourceCopy {
     final int tableId;
@@ -96,6 +96,10 @@ public final class StateScan {
     }
 
     byte[] rows = chunk.toByteArray();
+    // A transfer must not keep the buffer of a large record.
+    if (rows.length > 2 * maxBytes) {
+      chunk = new RowBlockWriter();
+    }
     chunk.clear();
     return rows;
   }

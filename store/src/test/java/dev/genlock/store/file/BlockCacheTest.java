@@ -20,7 +20,7 @@ class BlockCacheTest {
         }
       };
   private final MemoryRowFileIo files = new MemoryRowFileIo(loop);
-  private final BlockCache cache = new BlockCache(loop, files::readBlock);
+  private final BlockCache cache = new BlockCache(loop, 24 << 20, files::readBlock);
 
   /** The only block of each archive. */
   private final List<Block> blocks = new ArrayList<>();

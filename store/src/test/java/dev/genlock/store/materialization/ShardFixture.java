@@ -100,7 +100,7 @@ public final class ShardFixture implements AutoCloseable {
   boolean hasLease = true;
 
   private final TestLoop loop = new TestLoop();
-  private final NodeContext node;
+  final NodeContext node;
   private ClusterImage image = ClusterImage.EMPTY;
   private int nextTableId = 100;
   private int nextVersionNumber = 1;

@@ -50,6 +50,10 @@ public final class EntryBuilder {
   public void begin() {
     backfillRows = clearBlock(backfillRows);
     sourceRows = clearBlock(sourceRows);
+    if (storedRow.length > MAX_RETAINED_BLOCK_BYTES) {
+      storedRow = new byte[0];
+      currentRow = storedRow;
+    }
     commands.clear();
     advancedSourceIds.clear();
     writtenSourceIds.clear();
@@ -177,7 +181,7 @@ public final class EntryBuilder {
     if (length <= storedRow.length) {
       return length;
     }
-    storedRow = new byte[2 * length];
+    storedRow = new byte[length + Math.min(length, MAX_RETAINED_BLOCK_BYTES / 4)];
     return copyStoredRow(rows, keyHash, key);
   }
 }

@@ -17,6 +17,9 @@ public abstract class BackgroundTask {
   private static final int MAX_COSTLY_TASK_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / (32 << 20), 2, 16);
 
+  /** No task of a node reads a page while all of them together hold more. */
+  private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 24;
+
   public final ShardContext shard;
 
   /** True if the last {@link #readPage} got no rows because they are not read from the disk yet. */
@@ -72,9 +75,10 @@ public abstract class BackgroundTask {
     return failure == null && !queue.isEmpty();
   }
 
-  /** Lets another costly task begin. */
+  /** Lets other tasks begin and read pages. */
   public final void close() {
     shard.node().costlyTasks.remove(this);
+    shard.node().tasksWithRows.remove(this);
   }
 
   /** Returns why the task cannot continue, if it cannot. */
@@ -98,6 +102,7 @@ public abstract class BackgroundTask {
         budget.spend(Math.ceilDiv(pageBytes, shard.node().entryScale), 0);
       } else {
         queue.add(write);
+        shard.node().tasksWithRows.add(this);
       }
     }
     if (canAddRows()) {
@@ -105,6 +110,8 @@ public abstract class BackgroundTask {
     }
     if (failure != null || isFinished()) {
       close();
+    } else if (queue.isEmpty()) {
+      shard.node().tasksWithRows.remove(this);
     }
   }
 
@@ -120,8 +127,17 @@ public abstract class BackgroundTask {
         && !awaitsRepair()
         && !isOutOfMemory
         && queue.getByteCount() < 2L * maxEntryBytes
+        && sumHeldBytes() * shard.node().loopCount < MAX_HELD_BYTES
         && (costlyTasks.size() * shard.node().loopCount < MAX_COSTLY_TASK_COUNT
             || costlyTasks.contains(this)
             || !isCostly());
+  }
+
+  private long sumHeldBytes() {
+    long byteCount = 0;
+    for (BackgroundTask task : shard.node().tasksWithRows) {
+      byteCount += task.queue.getByteCount() + task.queue.getExpandedByteCount();
+    }
+    return byteCount;
   }
 }

@@ -53,6 +53,9 @@ public final class NodeContext {
   /** The costly tasks that have begun and not ended. Each holds a few MiB of rows. */
   public final Set<BackgroundTask> costlyTasks = new HashSet<>();
 
+  /** The tasks that have read rows which they still have to add. */
+  public final Set<BackgroundTask> tasksWithRows = new HashSet<>();
+
   /** The factor by which long rounds raise the budgets of writes, sweeps and empty pages. */
   public int entryScale = 1;
 

@@ -84,6 +84,11 @@ public final class WriteQueue {
     return byteCount;
   }
 
+  /** Returns the size of the rows that a worker has expanded, and that wait for an entry. */
+  long getExpandedByteCount() {
+    return expandedSlices.stream().mapToLong(slice -> slice.rows.size()).sum();
+  }
+
   public int getFirstWriteBytes() {
     return writes.getFirst().rows.length;
   }
