@@ -148,6 +148,40 @@ class DiskCapacityTest extends SourceClusterFixture {
     assertClusterIsHealthy();
   }
 
+  @Test
+  void nodeWithoutRoomForItsLogGivesUpItsPrimaries() {
+    startLimitedCluster(1, 2, 2 * TABLE_BYTES);
+    replaceRows(ROW_COUNT);
+    setCapacity(getStore(1), getStore(1).getDisk().measureUsedBytes() + SEGMENT_BYTES / 2);
+
+    runUntil(() -> !cluster.getImage().isLive("store-1"));
+
+    awaitResult(writeAllKeys());
+    assertThat(stopCount).hasValue(0);
+    setCapacity(getStore(1), 2 * TABLE_BYTES);
+    runUntil(() -> cluster.getImage().isLive("store-1"));
+    assertClusterIsHealthy();
+  }
+
+  @Test
+  void rebuildOnTooSmallADiskWaitsUntilItIsEnlarged() {
+    startLimitedCluster(1, 2, 2 * TABLE_BYTES);
+    replaceRows(ROW_COUNT);
+    getStore(1).crash(false, RESTART_DELAY_NANOS);
+    getStore(1).replaceDisk(true);
+    setCapacity(getStore(1), TABLE_BYTES / 2);
+
+    runForMillis(15_000);
+    awaitResult(writeAllKeys());
+    setCapacity(getStore(1), 2 * TABLE_BYTES);
+    runUntil(
+        () ->
+            cluster.getImage().rosters().values().stream()
+                .allMatch(roster -> roster.durable().size() == 3));
+
+    assertClusterIsHealthy();
+  }
+
   private void startLimitedCluster(int seed, int loopCount, long capacityBytes) {
     scheduler = new Scheduler(seed, null);
     shardLoopCount = loopCount;

@@ -114,7 +114,9 @@ public sealed interface NodeMessage {
     /** The time for which tasks wait for the protocol loop. */
     PROCESSOR,
     /** The round trip to one peer. */
-    LINK
+    LINK,
+    /** A constant, because the node refuses all writes for lack of disk space. */
+    DISK_SPACE
   }
 
   /**

@@ -49,6 +49,7 @@ final class SlowNodeTracker {
         case NETWORK -> "slow network: round trips to its peers take %d ms".formatted(millis);
         case PROCESSOR -> "slow processor: replication waits %d ms for it".formatted(millis);
         case LINK -> "slow link: round trips to %s take %d ms".formatted(message.peerId(), millis);
+        case DISK_SPACE -> "full disk: it refuses writes until it has more space";
         case DISK -> "slow disk: syncs take %d ms".formatted(millis);
       };
     }

@@ -10,6 +10,7 @@ import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.ReplicaContext;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class SlownessReporter {
   private final RegistrySession session;
 
   private final PeerLinks links;
+  private final BooleanSupplier isDiskExhausted;
   private final SlownessDetector detector = new SlownessDetector();
   private final SlowLinkDetector linkDetector = new SlowLinkDetector();
   private Map<SlowCause, Long> delayNanosByCause = Map.of();
@@ -39,7 +41,10 @@ public final class SlownessReporter {
   private long savedLayoutEpoch;
   private long layoutWaitNanos;
 
-  public SlownessReporter(EventLoop loop, RegistrySession session, PeerLinks links) {
+  /** {@code isDiskExhausted} tells whether the node refuses all writes. */
+  public SlownessReporter(
+      EventLoop loop, RegistrySession session, PeerLinks links, BooleanSupplier isDiskExhausted) {
+    this.isDiskExhausted = isDiskExhausted;
     this.loop = loop;
     this.session = session;
 
@@ -83,6 +88,10 @@ public final class SlownessReporter {
       delayNanosByCause.forEach(
           (cause, nanos) -> session.send(new NodeMessage.SlowNode(selfId, cause, nanos / 1000)));
       reportSlowLink(selfId);
+      if (isDiskExhausted.getAsBoolean()) {
+        // The registry moves its primaries to other nodes, unless their disks are full too.
+        session.send(new NodeMessage.SlowNode(selfId, SlowCause.DISK_SPACE, INTERVAL_NANOS / 1000));
+      }
     }
     // An excluded node has no other traffic that would show whether it has recovered.
     if (tickCount % TICKS_PER_PROBE == 0

@@ -21,8 +21,6 @@ public final class DiskBudget {
 
   private static final int MIN_RESERVE_SEGMENTS = 2;
   private static final int MAX_RESERVE_SEGMENTS = 6;
-  private static final String REMEDY =
-      "enlarge or free the disk, add nodes, or retire generations and data versions";
 
   private final String nodeId;
   private final ShardDisk disk;
@@ -97,6 +95,12 @@ public final class DiskBudget {
         >= current.getReserveBytes() * 3 / 4;
   }
 
+  /** Returns whether a joining replica may store another message. It measures the disk anew. */
+  public boolean allowsCopies() {
+    DiskSpace space = disk.measureSpace();
+    return space.freeBytes() >= space.segmentBytes() * 3 / 4;
+  }
+
   /** Returns whether bulk writes must wait until checkpoints have shortened the log. */
   public boolean isLogFull() {
     Balance current = balance;
@@ -111,39 +115,37 @@ public final class DiskBudget {
         && current.getHeadroomBytes() < current.space.segmentBytes();
   }
 
-  /**
-   * Throws INSUFFICIENT_MEMORY if the disk {@link #isExhausted}, and OVERLOADED while a write must
-   * wait for checkpoints.
-   */
+  /** Throws OVERLOADED while a write must wait for checkpoints, or for another primary. */
   public void checkLogSpace(boolean isBulkWrite) {
     Balance current = balance;
     if (isExhausted()) {
-      throw createFailure("writes");
+      throw new GenlockException(ErrorCode.OVERLOADED, describeShortage("writes"));
     } else if (current.demand.dataBytes() > 0
         && (current.getSlackBytes() < current.space.segmentBytes() / 2
             || (isBulkWrite && isLogFull()))) {
       throw new GenlockException(
           ErrorCode.OVERLOADED,
-          "the log of node %s fills its share of the disk until checkpoints shorten it; retry, and if this persists %s"
-              .formatted(nodeId, REMEDY));
+          describeShortage("writes until checkpoints have shortened its log"));
     }
   }
 
   /** {@code refusedWork} completes "has no space for". */
   public GenlockException createFailure(String refusedWork) {
+    return new GenlockException(ErrorCode.INSUFFICIENT_MEMORY, describeShortage(refusedWork));
+  }
+
+  private String describeShortage(String refusedWork) {
     Balance current = balance;
-    return new GenlockException(
-        ErrorCode.INSUFFICIENT_MEMORY,
-        ("the disk of node %s has no space for %s: it can use %d bytes, of which its tables and archives take %d"
-                + " and its log %d, and %d are reserved for checkpoints and streams; %s")
-            .formatted(
-                nodeId,
-                refusedWork,
-                current.capacityBytes,
-                current.demand.dataBytes(),
-                current.space.logBytes(),
-                current.getBackgroundBytes() - current.demand.dataBytes(),
-                REMEDY));
+    return ("the disk of node %s has no space for %s: it can use %d bytes, of which its tables and archives take %d"
+            + " and its log %d, and %d are reserved for checkpoints and streams;"
+            + " enlarge or free the disk, add nodes, or retire generations")
+        .formatted(
+            nodeId,
+            refusedWork,
+            current.capacityBytes,
+            current.demand.dataBytes(),
+            current.space.logBytes(),
+            current.getBackgroundBytes() - current.demand.dataBytes());
   }
 
   private void updateBalance() {

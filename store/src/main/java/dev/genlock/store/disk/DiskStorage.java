@@ -295,7 +295,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   @Override
   public DiskSpace measureSpace() {
-    long freeBytes = spares.getByteCount() + directory.getPath().toFile().getUsableSpace();
+    long freeBytes = spares.getByteCount() + measureUsableBytes();
     synchronized (this) {
       return new DiskSpace(
           freeBytes,
@@ -310,12 +310,16 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     boolean wasLimited = isLogLimited();
     maxLogWeight = maxBytes;
     if (!wasLimited && isLogLimited()) {
-      runInBackground(readThread, () -> spares.deleteSurplus(0));
+      runInBackground(readThread, spares::deleteAll);
     }
     // Refused writes append nothing that would end the segment.
     if (recovered && isLogLimited() && isSegmentFull()) {
       startSegment();
     }
+  }
+
+  private long measureUsableBytes() {
+    return directory.getPath().toFile().getUsableSpace();
   }
 
   /** Returns the weight of the log beyond which shards are due. */
@@ -390,6 +394,10 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
       pendingCheckpoints.values().forEach(checkpoint -> checkpoint.file.closeFile());
       if (!failed.get()) {
         bounds.sync();
+      }
+      if (measureUsableBytes() < segmentWeight) {
+        // A restart waits for free space.
+        spares.deleteAll();
       }
     }
   }

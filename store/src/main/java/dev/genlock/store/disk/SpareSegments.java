@@ -31,6 +31,10 @@ final class SpareSegments {
     return files.stream().mapToLong(Spare::byteCount).sum();
   }
 
+  void deleteAll() {
+    deleteSurplus(0);
+  }
+
   /** Deletes the spares beyond {@code limit}. */
   void deleteSurplus(int limit) {
     for (Spare surplus; files.size() > limit && (surplus = files.poll()) != null; ) {

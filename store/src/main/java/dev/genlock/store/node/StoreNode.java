@@ -153,7 +153,7 @@ public final class StoreNode {
                 memory,
                 diskBudget,
                 new SharedCompiler(host.compiler)));
-    slowness = new SlownessReporter(host.loop, session, links);
+    slowness = new SlownessReporter(host.loop, session, links, diskBudget::isExhausted);
     servedSession = new SessionMirror(session, host.loop, Runnable::run, groups::runInOrder);
     acknowledger = new EpochAcknowledger(servedSession);
     proxy = new RequestProxy(host.loop, session, links::send);

@@ -19,14 +19,12 @@ import org.jspecify.annotations.Nullable;
  * versions, removed many archived rows or lost a file, one at a time and one chunk per loop task,
  * so that the node keeps serving. A checkpoint begins only when the disk has room for it.
  *
- * <p>Shards tend to become due together. Their checkpoints are therefore paced at a multiple of the
- * log's growth, which spreads their CPU and disk time and still outruns the log. During a purge
- * they are also fast enough to write every shard within a fixed time. They run at a fixed, higher
- * rate while one is urgent, and without a limit while one is overdue.
+ * <p>A {@link CheckpointPacer} sets their rate. During a purge they are also fast enough to write
+ * every shard within a fixed time. They run at a fixed, higher rate while one is urgent, and
+ * without a limit while one is overdue.
  */
 final class Checkpointer {
-  private static final double LOG_RATE_MULTIPLE = 1.5;
-  private static final long MIN_BYTES_PER_TICK = 512 << 10;
+
   private static final long PURGE_TICKS = TimeUnit.SECONDS.toNanos(200) / ReplicaContext.TICK_NANOS;
   private static final long URGENT_BYTES_PER_TICK = 8 << 20;
   private static final int SIZE_CHECK_TICKS = 20;
@@ -34,6 +32,7 @@ final class Checkpointer {
   private final ReplicaContext context;
   private final Map<Integer, ShardReplica> replicas;
   private final DiskBudget.Share diskShare;
+  private final CheckpointPacer pacer;
   private final Set<Integer> shrunkShardIds = new TreeSet<>();
   private final Set<Integer> urgentShardIds = new TreeSet<>();
   private @Nullable Job job;
@@ -43,9 +42,7 @@ final class Checkpointer {
   /** The loop's appended entries and row files when {@link #demand} was computed. */
   private long checkedWrittenBytes;
 
-  private long lastAppendedBytes;
-  private long lastNodeAppendedBytes;
-  private long bytesPerTick = MIN_BYTES_PER_TICK;
+  private long bytesPerTick;
 
   /** A job ends silently when its replica's disk content is deleted. */
   private record Job(ShardLog log, long diskVersion, CheckpointScan scan, boolean isUrgent) {
@@ -59,6 +56,7 @@ final class Checkpointer {
     this.context = context;
     this.replicas = replicas;
     this.diskShare = diskShare;
+    pacer = new CheckpointPacer(diskShare);
   }
 
   void tick() {
@@ -111,24 +109,15 @@ final class Checkpointer {
   }
 
   private void updateRate() {
-    long nodeAppendedBytes = diskShare.sumAppendedBytes();
-    // A loop without writes keeps the segments that the other loops fill.
-    double growthBytes =
-        Math.max(
-            (double) (context.appendedBytes - lastAppendedBytes),
-            diskShare.getUnsavedFraction() * (double) (nodeAppendedBytes - lastNodeAppendedBytes));
-    lastAppendedBytes = context.appendedBytes;
-    lastNodeAppendedBytes = nodeAppendedBytes;
+    bytesPerTick = pacer.computeBytesPerTick(context.appendedBytes);
+    if (context.purger.isActive()) {
+      bytesPerTick = Math.max(bytesPerTick, demand.dataBytes() / PURGE_TICKS);
+    }
     if (context.disk.listOverdueShards().stream().anyMatch(replicas::containsKey)) {
       bytesPerTick = Long.MAX_VALUE;
-      return;
+    } else if (!urgentShardIds.isEmpty()) {
+      bytesPerTick = Math.max(bytesPerTick, URGENT_BYTES_PER_TICK);
     }
-    bytesPerTick =
-        Math.max(
-            Math.max(
-                urgentShardIds.isEmpty() ? MIN_BYTES_PER_TICK : URGENT_BYTES_PER_TICK,
-                context.purger.isActive() ? demand.dataBytes() / PURGE_TICKS : 0),
-            (long) (LOG_RATE_MULTIPLE * growthBytes));
   }
 
   private void endJob() {

@@ -24,6 +24,7 @@ public final class ReplicaSet {
   private final TreeMap<Integer, ShardReplica> replicas = new TreeMap<>();
   private final IntPredicate ownsShard;
   private final Checkpointer checkpointer;
+  private final DiskBudget diskBudget;
 
   /** By shard id, the epoch whose layout must be saved before the shard leaves this disk. */
   private final Map<Integer, Long> deletionEpochs = new TreeMap<>();
@@ -37,6 +38,7 @@ public final class ReplicaSet {
   public ReplicaSet(ReplicaContext context, DiskBudget diskBudget, IntPredicate ownsShard) {
     this.ownsShard = ownsShard;
     this.context = context;
+    this.diskBudget = diskBudget;
     checkpointer =
         new Checkpointer(
             context, replicas, diskBudget.addShare(context.archives.getFiles()::getWrittenBytes));
@@ -186,6 +188,13 @@ public final class ReplicaSet {
       return;
     }
     Roster roster = replica.getRoster();
+    if (addsRows(message)
+        && replica.getLog().hasDisk()
+        && roster.isJoining(context.session.getSelf().nodeId())
+        && !diskBudget.allowsCopies()) {
+      // The primary repeats it, and no commit waits for a joiner.
+      return;
+    }
     // A forced recovery takes a term of its own, so none precedes the term after the roster's.
     if (message.term() > roster.term() + 1) {
       context.session.renewSoon();
@@ -271,6 +280,12 @@ public final class ReplicaSet {
     if (!needsDisk && replica.getLog().hasDisk()) {
       replica.dropDisk();
     }
+  }
+
+  /** The first chunk of a snapshot deletes the replica's rows. */
+  private static boolean addsRows(PeerMessage message) {
+    return (message instanceof PeerMessage.SnapshotChunk chunk && chunk.sequence() > 0)
+        || (message instanceof PeerMessage.Append append && !append.entries().isEmpty());
   }
 
   private boolean mayServe(Roster roster) {

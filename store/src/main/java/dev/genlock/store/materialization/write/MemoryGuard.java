@@ -131,10 +131,14 @@ public final class MemoryGuard {
           case PUSH, SESSION, OVERWRITE -> false;
           case LOAD, RESTORE, REPLACE -> true;
         };
+    if (!allowsBackgroundWork()) {
+      checkGrowth(state, write, isLoad);
+    }
     disk.checkLogSpace(isLoad);
-    if (allowsBackgroundWork()) {
-      return;
-    } else if (write.kind() == ClientRequest.WriteKind.REPLACE) {
+  }
+
+  private void checkGrowth(ShardState state, ClientRequest.Write write, boolean isLoad) {
+    if (write.kind() == ClientRequest.WriteKind.REPLACE) {
       throw createBackgroundFailure();
     }
     if ((isLoad || isFullBeyondTimeout())
