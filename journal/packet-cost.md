@@ -27,5 +27,6 @@ The tenth, the three packets per frame and the 5 µs inside the process are assu
 
 - A node starts with the budget of free packets, and needs 12 s and varying traffic to lower it.
 - Bytes are not a second variable, so large packets raise the estimate.
-- A program on the same machine whose work follows the traffic, such as a gateway, counts as the cost of packets.
+- Since 0.4.1, [only a TUN or TAP device is measured](bugs/neighbours-shrink-frame-budget.md).
+- Beside such a device, a program on the same machine whose work follows the traffic, such as a gateway, counts as the cost of packets.
 - One processor keeps 400 frames/s. More was not measured there.

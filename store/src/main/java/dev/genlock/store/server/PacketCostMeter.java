@@ -11,11 +11,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Feeds a {@link PacketCostModel} with Linux's counters once a second, on a thread of its own. */
+/**
+ * Feeds a {@link PacketCostModel} with Linux's counters once a second, on a thread of its own.
+ *
+ * <p>Only the packets of a TUN or TAP device count, because another process forwards them. Beside
+ * any other interface, CPU time that follows the traffic is that of neighbors, such as other store
+ * nodes.
+ */
 final class PacketCostMeter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PacketCostMeter.class);
   private static final long NANOS_PER_TICK = 10_000_000;
@@ -77,7 +84,7 @@ final class PacketCostMeter implements AutoCloseable {
     Duration ownCpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     return new Sample(
         timeNanos,
-        parsePacketCount(Files.readAllLines(Path.of("/proc/net/dev"))),
+        parsePacketCount(Files.readAllLines(Path.of("/proc/net/dev")), PacketCostMeter::isTunnel),
         parseBusyNanos(Files.readAllLines(Path.of("/proc/stat")), timeNanos) - ownCpu.toNanos());
   }
 
@@ -93,15 +100,16 @@ final class PacketCostMeter implements AutoCloseable {
     return processorCount * timeNanos - unusedTicks * NANOS_PER_TICK;
   }
 
-  /**
-   * Returns the packets received and sent by the busiest interface other than loopback. A sum would
-   * count a tunnelled packet twice.
-   */
-  static long parsePacketCount(List<String> deviceLines) {
+  private static boolean isTunnel(String interfaceName) {
+    return Files.exists(Path.of("/sys/class/net", interfaceName, "tun_flags"));
+  }
+
+  /** Returns the packets received and sent by the busiest tunnel, or 0 if there is none. */
+  static long parsePacketCount(List<String> deviceLines, Predicate<String> isTunnel) {
     return deviceLines.stream()
         .skip(2)
         .map(line -> line.strip().split("[: ]+", -1))
-        .filter(fields -> !fields[0].equals("lo"))
+        .filter(fields -> isTunnel.test(fields[0]))
         .mapToLong(fields -> Long.parseLong(fields[2]) + Long.parseLong(fields[10]))
         .max()
         .orElse(0);

@@ -14,7 +14,7 @@ class PacketCostMeterTest {
   }
 
   @Test
-  void packetsAreThoseOfTheBusiestInterfaceOtherThanLoopback() {
+  void onlyThePacketsOfATunnelCount() {
     List<String> lines =
         List.of(
             "Inter-|   Receive |  Transmit",
@@ -23,6 +23,7 @@ class PacketCostMeterTest {
             "  eth0:7000 30 0 0 0 0 0 0 8000 40 0 0 0 0 0 0",
             "  tun0: 5000 31 0 0 0 0 0 0 6000 41 0 0 0 0 0 0");
 
-    assertThat(PacketCostMeter.parsePacketCount(lines)).isEqualTo(72);
+    assertThat(PacketCostMeter.parsePacketCount(lines, "tun0"::equals)).isEqualTo(72);
+    assertThat(PacketCostMeter.parsePacketCount(lines, _ -> false)).isZero();
   }
 }
