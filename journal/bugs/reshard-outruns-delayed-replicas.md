@@ -10,4 +10,7 @@
 
 **Test.** `PublicationPacerTest`, `CellAvailabilityTest.reshardThatFillsTheLinksOfTheReplicasEndsAndFailsNoRead`.
 
+**What remains.** Replicas that join the new shards late fetch up to 512 KiB for each shard at once. On simulated links of 2 MiB/s that still expired their closures for seconds, and the voters answered meanwhile.
+Sending that catch-up through the window of source copies was rejected: a replica with a round trip above 75 ms could never overtake the writes.
+
 **Cost.** A reshard into delayed shards starts at 1 MiB/s, and doubles its rate about every 1.2 s.

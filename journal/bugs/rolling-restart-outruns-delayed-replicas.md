@@ -7,6 +7,7 @@
 **Cause.** Only voters counted for `under_replicated_count`, and clients could not reach the voters.
 
 **Fix.** A delayed shard is under-replicated until every replica of its target is listed. Clients also [fall back to the voters](cells-without-holder-fail-reads.md).
+A replica now copies during its warm-up. Before, it requested chunks and dropped them, which held the donors' transfer slots.
 
 **Test.** `CellAvailabilityTest.shardIsUnderReplicatedUntilARestartedReplicaHasItsRows`.
 

@@ -183,10 +183,6 @@ public final class ReplicaSet {
     if (!hasImage || replica == null) {
       return;
     }
-    if (context.isWarmingUp && replica.isDelayedReplica()) {
-      // Clients would read it as soon as it has caught up.
-      return;
-    }
     Roster roster = replica.getRoster();
     if (addsRows(message)
         && replica.getLog().hasDisk()

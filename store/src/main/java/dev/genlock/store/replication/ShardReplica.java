@@ -134,9 +134,11 @@ public final class ShardReplica {
     return role instanceof DelayedFollower;
   }
 
-  /** Returns whether this is a delayed replica that has finished its snapshot. */
+  /** Returns whether this is a delayed replica that has finished its snapshot and warm-up. */
   public boolean isServingDelayed() {
-    return role instanceof DelayedFollower follower && follower.entries.isReady();
+    return role instanceof DelayedFollower follower
+        && follower.entries.isReady()
+        && !context.isWarmingUp;
   }
 
   /** Returns whether this delayed replica has had no valid closure for seconds. */
