@@ -10,6 +10,6 @@
 
 **Rejected.** The recovery's epoch in each checkpoint: a joiner that needs no snapshot writes none, so it would have needed an extra checkpoint before every join. Logs already carry their terms.
 
-**Test.** `ForcedRecoveryTest.diskFromBeforeTheRecoveryReplacesNoLaterWrite`.
+**Test.** `ForcedRecoveryTest.diskFromBeforeTheRecoveryReplacesNoLaterWrite`. `RandomRecoveryTest` adds power losses, and passed 60 seeds.
 
 **Cost.** An optional field in the roster. A recovery by release 0.4.0 or earlier has no recorded term, so copies from before it must still be deleted.

@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.SourceWriter;
@@ -13,6 +14,8 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.DefinitionFile;
 import dev.genlock.protocol.admin.ErasureReply;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovers every shard from the disk of a node that has missed entries. */
 class ForcedRecoveryTest {
@@ -118,6 +122,16 @@ class ForcedRecoveryTest {
     fixture.runForSeconds(20);
 
     assertTotalIs(600);
+  }
+
+  @Test
+  @ExpectedToFail(value = "recovery-discards-intact-rows", withExceptions = AssertionError.class)
+  void returningVotersKeepTheRowsThatTheRecoveryLost() {
+    recoverFromOutdatedReplica(store -> store.crash(false, OUTAGE_NANOS));
+
+    byte[] lostValue = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putDouble(29).array();
+    assertThat(cluster.storeServers.get(1).getDisk().listContents())
+        .anyMatch(contents -> Bytes.indexOf(contents, lostValue) >= 0);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.SourceWriter;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.store.replication.VisibilitySettings;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReshardProgressTest extends SourceClusterFixture {
   /** The rows fill about 100 entries of the new shard, which would take 255 ms each. */
@@ -50,6 +52,21 @@ class ReshardProgressTest extends SourceClusterFixture {
     }
 
     erasures.forEach(this::awaitResult);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "outage-during-reshard-seal-stops-writes",
+      withExceptions = AssertionError.class)
+  void writesContinueIfTheRegistryFailsDuringTheSeal() {
+    startCluster(3);
+    callAdmin(new AdminRequest.ReshardKeyspace(1, 2));
+    runUntil(
+        () -> cluster.getImage().keyspaces().get(1).reshard().phase() == Reshard.Phase.SWITCHED);
+
+    cluster.registryServers.forEach(server -> server.crash(false, CUT_NANOS));
+
+    assertWritesSucceedWithin(15_000);
   }
 
   @Test
