@@ -7,7 +7,6 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
-import dev.genlock.registry.catalog.generation.ErasureManager;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,10 +43,10 @@ final class ReshardPlanner {
   /**
    * A copy that has waited only for erasures.
    *
-   * @param erasureEpoch the newest erasure when it began to wait
+   * @param erasureId that of the newest erasure record when it began to wait
    * @param lastNanos when it last did
    */
-  private record ErasureWait(long erasureEpoch, long lastNanos) {}
+  private record ErasureWait(long erasureId, long lastNanos) {}
 
   /**
    * Since when a keyspace's shard count has been far from the ideal, and how long that may last.
@@ -132,20 +131,20 @@ final class ReshardPlanner {
    */
   private boolean mustBlockErasures(
       ClusterImage image, Keyspace keyspace, Reshard reshard, long nowNanos) {
-    long erasureEpoch = ErasureManager.getNewestEpoch(image.erasures());
+    long erasureId = image.erasures().isEmpty() ? 0 : image.erasures().lastKey();
     ErasureWait wait =
         erasureWaitsByPhaseEpoch.getOrDefault(
-            reshard.phaseEpoch(), new ErasureWait(erasureEpoch, nowNanos));
+            reshard.phaseEpoch(), new ErasureWait(erasureId, nowNanos));
     boolean isWaiting =
         areReady(keyspace, reshard, /* mayBeErasing= */ true, nowNanos)
             && haveDelayedReaders(image, reshard.idleShardIds());
     if (isWaiting || reshard.blocksErasures()) {
       erasureWaitsByPhaseEpoch.put(
-          reshard.phaseEpoch(), isWaiting ? new ErasureWait(wait.erasureEpoch, nowNanos) : wait);
+          reshard.phaseEpoch(), isWaiting ? new ErasureWait(wait.erasureId, nowNanos) : wait);
     }
     return reshard.blocksErasures()
         ? isWaiting || nowNanos - wait.lastNanos < ERASURE_BLOCK_TIMEOUT_NANOS
-        : isWaiting && erasureEpoch > wait.erasureEpoch;
+        : isWaiting && erasureId > wait.erasureId;
   }
 
   /**
