@@ -6,8 +6,8 @@
 
 **Cause.** Since 0.4.0 a record counts at the end of its millisecond. New loads of daily rows rounded their as-of time up, but stored versions kept theirs.
 
-**Fix.** `AsOfTimes.roundEarlierVersions` rounds the served, archived and staged versions in the upgrade, and in older backups.
+**Fix.** `AsOfTimes.roundEarlierVersions` rounds the served, archived and staged versions in the upgrade, and in older backups. A restore takes the time from the backup's catalog, because its index has the old one.
 
-**Test.** `KafkaOrderTest.upgradeRoundsUpTheAsOfTimeOfDailyRows`.
+**Test.** `KafkaOrderTest.upgradeRoundsUpTheAsOfTimeOfDailyRows` and `restoreKeepsTheRoundedAsOfTimeOfItsCatalog`.
 
 **Cost.** Such an as-of time is shown with `.000999`.

@@ -7,6 +7,7 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.AdminRequest.OpenWriter;
 import dev.genlock.protocol.admin.LogTruncation;
@@ -125,6 +126,26 @@ class KafkaOrderTest extends ContinuityFixture {
         .as("later loads are rounded too")
         .isNotNull()
         .isNotEqualTo(KnownPartitions.EMPTY);
+  }
+
+  @Test
+  void restoreKeepsTheRoundedAsOfTimeOfItsCatalog() {
+    apply(formatSource(SETTINGS));
+    saveKafkaCheckpoint("kafka", 1, Map.of());
+    replace(1, HISTORICAL);
+    CatalogFixture target = new CatalogFixture() {};
+
+    // The index of an earlier release's backup has the time before the upgrade has rounded it.
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup",
+            call(new AdminRequest.ExportCatalog()).catalog(),
+            0,
+            0,
+            Map.of("stats@1", new AdminRequest.CopiedVersion(1, HISTORICAL))));
+
+    assertThat(target.findSource(1).getServedVersion().asOfMicros())
+        .isEqualTo(Timestamps.toMicros(HISTORICAL) + 999);
   }
 
   private CatalogEditor upgradeCatalog() {

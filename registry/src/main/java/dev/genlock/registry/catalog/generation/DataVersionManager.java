@@ -125,7 +125,9 @@ public final class DataVersionManager {
     SourceGeneration source = editor.getSource(sourceId);
     DataVersion served = source.getServedVersion();
     int number = copied == null ? served.number() : copied.version();
-    long asOfMicros = copied == null ? served.asOfMicros() : copied.getAsOfMicros();
+    // An upgrade may have rounded the catalog's time; see AsOfTimes.
+    long asOfMicros =
+        copied == null || number == served.number() ? served.asOfMicros() : copied.getAsOfMicros();
 
     // The epoch makes the primaries refuse the old cluster's corrections of the loaded rows.
     long stateEpoch = number == 0 ? 0 : editor.getEpoch();
