@@ -12,7 +12,9 @@ import dev.genlock.core.error.GenlockException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The id of a manifest, and the conditions that a valid manifest meets. */
@@ -132,35 +134,44 @@ final class ManifestRules {
       if (expected.type() != actual.type()) {
         throw invalidArgument(prefix + "type (" + expected.type() + " and " + actual.type() + ")");
       }
-      if (!allowDifferences) {
-        checkEqual(prefix + "length", expected.length(), actual.length());
-        checkEqual(prefix + "unit", expected.unit(), actual.unit());
-        checkEqual(
-            prefix + "expression",
-            expected.toCanonicalExpression(),
-            actual.toCanonicalExpression());
-        checkEqual(
-            prefix + "aggregation",
-            expected.toCanonicalAggregation(),
-            actual.toCanonicalAggregation());
-        checkEqual(
-            prefix + "dialect", expected.getEffectiveDialect(), actual.getEffectiveDialect());
-        checkEqual(
-            prefix + "source", computeSourceFingerprint(trained), computeSourceFingerprint(other));
+      String difference = allowDifferences ? null : findDifference(feature.name(), trained, other);
+      if (difference != null) {
+        throw invalidArgument(
+            prefix + difference + "; set allow_differences if the model accepts both");
       }
     }
+  }
+
+  /** Returns the first property that gives a feature another meaning in {@code other}, or null. */
+  static @Nullable String findDifference(
+      String featureName, AcceptedGeneration trained, AcceptedGeneration other) {
+    FeatureDefinition expected = trained.getFeature(featureName);
+    FeatureDefinition actual = other.getFeature(featureName);
+    return Stream.of(
+            describeDifference("length", expected.length(), actual.length()),
+            describeDifference("unit", expected.unit(), actual.unit()),
+            describeDifference(
+                "expression", expected.toCanonicalExpression(), actual.toCanonicalExpression()),
+            describeDifference(
+                "aggregation", expected.toCanonicalAggregation(), actual.toCanonicalAggregation()),
+            describeDifference(
+                "dialect", expected.getEffectiveDialect(), actual.getEffectiveDialect()),
+            describeDifference(
+                "source", computeSourceFingerprint(trained), computeSourceFingerprint(other)))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElse(null);
   }
 
   private static String computeSourceFingerprint(AcceptedGeneration generation) {
     return Fingerprints.compute(generation.definition().source());
   }
 
-  private static void checkEqual(
-      String description, @Nullable Object expected, @Nullable Object actual) {
-    if (!Objects.equals(expected, actual)) {
-      throw invalidArgument(
-          "%s (%s and %s); set allow_differences if the model accepts both"
-              .formatted(description, formatValue(expected), formatValue(actual)));
-    }
+  private static Optional<String> describeDifference(
+      String property, @Nullable Object expected, @Nullable Object actual) {
+    return Objects.equals(expected, actual)
+        ? Optional.empty()
+        : Optional.of(
+            "%s (%s and %s)".formatted(property, formatValue(expected), formatValue(actual)));
   }
 }

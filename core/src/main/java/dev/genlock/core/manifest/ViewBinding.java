@@ -70,4 +70,14 @@ public record ViewBinding(
     }
     return null;
   }
+
+  /** Returns the fingerprints of the generations in which a selected feature is as trained. */
+  public List<String> listEquivalentFingerprints(String featureName) {
+    return generations.stream()
+        .filter(
+            other ->
+                ManifestRules.findDifference(featureName, getTrainedGeneration(), other) == null)
+        .map(AcceptedGeneration::fingerprint)
+        .toList();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.history.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.client.FeatureVector;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestBinding;
 import dev.genlock.core.manifest.ManifestFeature;
@@ -97,10 +98,12 @@ public record ServedRead(Manifest manifest, LoggedRead read, List<ServedView> vi
         LoggedRead.Row row = vector.rows().get(viewIndexes.get(index));
         description.values.add(view.getValue(row, features.get(index).name));
         description.statuses.add(view.getStatus(row, features.get(index).name));
-        description.eventTimes.add(
+        long eventMicros =
             row.status() == FeatureStatus.NOT_FOUND
-                ? null
-                : Timestamps.toInstant(RowHeader.getEventTimeMicros(row.bytes(), 0)));
+                ? FeatureVector.NO_EVENT_TIME
+                : RowHeader.getEventTimeMicros(row.bytes(), 0);
+        description.eventTimes.add(
+            eventMicros == FeatureVector.NO_EVENT_TIME ? null : Timestamps.toInstant(eventMicros));
       }
       vectors.add(description);
     }

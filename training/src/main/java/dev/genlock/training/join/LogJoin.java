@@ -23,20 +23,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins labels to logged vectors by {@code request_id}, and by those of the manifest's keys that
- * the labels have. If a request read a view several times, its last read counts.
+ * both have. If a request read a feature several times, its last read counts.
  */
 public final class LogJoin {
   private static final Field REQUEST_ID =
@@ -46,21 +48,36 @@ public final class LogJoin {
   private final DuckDatabase database;
   private final List<Field> keyFields = new ArrayList<>();
 
-  /** By request id and the text of the values of {@link #keyFields}, in order of time. */
-  private final Map<List<String>, List<Match>> matches = new HashMap<>();
+  /**
+   * By the indexes of the {@link #keyFields} that a read has, and then by its request id and the
+   * text of those keys. Each label has an entry, and no other read is kept.
+   */
+  private final Map<List<Integer>, Map<List<String>, List<Match>>> matches = new HashMap<>();
 
-  private final Map<List<String>, Map<String, Object>> keysByIdentity = new HashMap<>();
   private final List<String> warnings = new ArrayList<>();
   private long heapBytes;
 
   private record Match(ServedRead read, LoggedRead.Vector vector) {
+    /** Returns -1 unless the read has {@code binding}, with the same key fields. */
     int findViewIndex(ManifestBinding binding) {
-      return read.findViewIndex(binding.alias(), binding.view());
+      int index = read.findViewIndex(binding.alias(), binding.view());
+      return index >= 0 && read.views().get(index).binding.keyFields().equals(binding.keyFields())
+          ? index
+          : -1;
+    }
+
+    ServedView getView(ManifestBinding binding) {
+      return read.views().get(findViewIndex(binding));
+    }
+
+    List<String> listKeys(ManifestBinding binding) {
+      Map<String, Object> keys = read.decodeKeys(vector);
+      return binding.keyFields().stream().map(field -> String.valueOf(keys.get(field))).toList();
     }
 
     /** Returns the encoded request fields of a binding that was read. A stored view has none. */
     List<ByteBuffer> listRequestValues(ManifestBinding binding) {
-      return read.views().get(findViewIndex(binding)).binding instanceof RequestBinding served
+      return getView(binding).binding instanceof RequestBinding served
           ? served.definition().request().stream()
               .map(field -> read.read().requestFields().indexOf(field.name()))
               .map(index -> ByteBuffer.wrap(vector.requestValues().get(index)))
@@ -89,21 +106,17 @@ public final class LogJoin {
                 database,
                 request,
                 Stream.concat(Stream.of(REQUEST_ID), keyFields.stream()).toList());
-    IntStream.range(0, entities.getRowCount())
-        .forEach(row -> matches.put(getIdentity(row), new ArrayList<>(1)));
     DataLocation location = Objects.requireNonNull(request.historyLocation());
     try {
       openLog(location, deployment)
           .readRequests(
-              matches.keySet().stream().map(List::getFirst).collect(Collectors.toSet()),
+              IntStream.range(0, entities.getRowCount())
+                  .mapToObj(this::getRequestId)
+                  .collect(Collectors.toSet()),
               this::addRead);
     } catch (IOException e) {
       throw RecordedJoin.createReadError(location, e);
     }
-    matches
-        .values()
-        .forEach(
-            found -> found.sort(Comparator.comparingLong(match -> match.read.read().timeMicros())));
   }
 
   /** Returns the manifest of the deployment's last logged read. */
@@ -124,32 +137,55 @@ public final class LogJoin {
         deployment);
   }
 
-  private List<String> getIdentity(int row) {
-    return IntStream.rangeClosed(0, keyFields.size())
-        .mapToObj(field -> String.valueOf(entities.getValue(row, field)))
+  private String getRequestId(int row) {
+    return String.valueOf(entities.getValue(row, 0));
+  }
+
+  /** A null key is left out, so its label equals no read that has the field. */
+  private List<String> getIdentity(int row, List<Integer> keyIndexes) {
+    return createIdentity(
+        getRequestId(row), keyIndexes, index -> entities.getValue(row, 1 + index));
+  }
+
+  private static List<String> createIdentity(
+      String requestId, List<Integer> keyIndexes, Function<Integer, @Nullable Object> getKey) {
+    return Stream.concat(
+            Stream.of(requestId),
+            keyIndexes.stream().map(getKey).filter(Objects::nonNull).map(String::valueOf))
         .toList();
   }
 
+  private Map<List<String>, List<Match>> indexLabels(List<Integer> keyIndexes) {
+    Map<List<String>, List<Match>> labels = new HashMap<>();
+    for (int row = 0; row < entities.getRowCount(); row++) {
+      labels.computeIfAbsent(getIdentity(row, keyIndexes), _ -> new ArrayList<>(1));
+    }
+    // EntityRows has allowed for the first index.
+    heapBytes += matches.isEmpty() ? 0 : 150L * labels.size();
+    return labels;
+  }
+
   private void addRead(ServedRead served) {
+    String requestId = Objects.requireNonNull(served.read().requestId());
+    ServedRead header =
+        new ServedRead(served.manifest(), served.read().withVectors(List.of()), served.views());
     for (LoggedRead.Vector vector : served.read().vectors()) {
       Map<String, Object> keys = served.decodeKeys(vector);
-      List<String> identity =
-          Stream.concat(
-                  Stream.of(served.read().requestId()),
-                  keyFields.stream().map(field -> keys.get(field.name())))
-              .map(String::valueOf)
+      List<Integer> keyIndexes =
+          IntStream.range(0, keyFields.size())
+              .filter(index -> keys.containsKey(keyFields.get(index).name()))
+              .boxed()
               .toList();
-      List<Match> found = matches.get(identity);
-      if (found == null) {
-        continue;
+      List<Match> found =
+          matches
+              .computeIfAbsent(keyIndexes, this::indexLabels)
+              .get(
+                  createIdentity(
+                      requestId, keyIndexes, index -> keys.get(keyFields.get(index).name())));
+      if (found != null) {
+        found.add(new Match(header, vector));
+        heapBytes += vector.rows().stream().mapToLong(row -> 150 + row.bytes().length).sum();
       }
-      checkSameKeys(identity, keys);
-      found.add(
-          new Match(
-              new ServedRead(
-                  served.manifest(), served.read().withVectors(List.of()), served.views()),
-              vector));
-      heapBytes += vector.rows().stream().mapToLong(row -> 150 + row.bytes().length).sum();
     }
     if (heapBytes > Runtime.getRuntime().maxMemory() / 2) {
       throw limitExceeded(
@@ -158,72 +194,95 @@ public final class LogJoin {
   }
 
   /**
-   * Throws INVALID_ARGUMENT if {@code keys} contradict those of an earlier read with the same
-   * {@code identity}. Only shared fields are compared, because the reads of one request may have
-   * different views.
+   * Returns a label's reads of {@code binding}, the newest first. Throws INVALID_ARGUMENT if they
+   * have different keys.
    */
-  private void checkSameKeys(List<String> identity, Map<String, Object> keys) {
-    Map<String, Object> knownKeys = keysByIdentity.computeIfAbsent(identity, _ -> new HashMap<>());
-    keys.forEach(
-        (field, value) -> {
-          if (!knownKeys.computeIfAbsent(field, _ -> value).equals(value)) {
-            throw invalidArgument(
-                "request %s read several vectors; add the columns that tell them apart to the entity rows, out of %s"
-                    .formatted(formatValue(identity.getFirst()), keys.keySet()));
-          }
-        });
+  private List<Match> listMatches(int row, ManifestBinding binding) {
+    List<Match> found = new ArrayList<>();
+    matches.forEach(
+        (keyIndexes, labels) ->
+            Objects.requireNonNull(labels.get(getIdentity(row, keyIndexes))).stream()
+                .filter(match -> match.findViewIndex(binding) >= 0)
+                .forEach(found::add));
+    if (found.size() > 1
+        && found.stream().map(match -> match.listKeys(binding)).distinct().count() > 1) {
+      throw invalidArgument(
+          "request %s read several vectors; add the columns that tell them apart to the entity rows, out of %s"
+              .formatted(formatValue(getRequestId(row)), binding.keyFields()));
+    }
+    found.sort(Comparator.comparingLong(match -> match.read.read().timeMicros()));
+    return found.reversed();
   }
 
   /**
-   * A feature is INCOMPLETE unless it was logged, from a generation that {@code binding} accepts
-   * and with one set of request values.
+   * A feature is INCOMPLETE unless it was logged with the key fields of {@code binding}, with one
+   * set of request values, and from a generation in which it is as in the trained one.
    */
   void writeTable(ManifestBinding binding, ViewColumns columns) throws SQLException {
     if (columns.getFeatureNames().isEmpty()) {
       return;
     }
     RowWriter writer = new RowWriter(columns.getLayout());
-    Set<String> fingerprints = Set.copyOf(binding.getFingerprintsByNumber().values());
-    int[] missingCount = {0};
+    Collection<String> accepted = binding.getFingerprintsByNumber().values();
+    Map<String, Collection<String>> fingerprintsByFeature = new HashMap<>();
+    for (String name : columns.getFeatureNames()) {
+      fingerprintsByFeature.put(
+          name,
+          binding instanceof ViewBinding stored
+              ? stored.listEquivalentFingerprints(name)
+              : accepted);
+    }
+    int[] incompleteCount = {0};
     columns.writeTable(
         database,
         entities.getRowCount(),
         row -> {
           List<Match> found =
-              Objects.requireNonNull(matches.get(getIdentity(row))).stream()
-                  .filter(
-                      match -> {
-                        int index = match.findViewIndex(binding);
-                        return index >= 0
-                            && fingerprints.contains(match.read.views().get(index).fingerprint);
-                      })
+              listMatches(row, binding).stream()
+                  .filter(match -> accepted.contains(match.getView(binding).fingerprint))
                   .toList();
-          if (found.stream().map(match -> match.listRequestValues(binding)).distinct().count()
-              == 1) {
-            Match last = found.getLast();
-            int index = last.findViewIndex(binding);
-            copyRow(last.read.views().get(index), last.vector.rows().get(index), writer);
-            return FeatureStatus.PRESENT;
+          boolean hasOneRequest =
+              found.stream().map(match -> match.listRequestValues(binding)).distinct().count() == 1;
+          if (!copyFeatures(
+              hasOneRequest ? found : List.of(), binding, fingerprintsByFeature, writer)) {
+            incompleteCount[0]++;
           }
-          missingCount[0]++;
-          return FeatureStatus.INCOMPLETE;
+          return FeatureStatus.PRESENT;
         },
         writer::getBuffer);
-    if (missingCount[0] > 0) {
+    if (incompleteCount[0] > 0) {
       warnings.add(
-          "%s is INCOMPLETE in %d rows, for which no read of an accepted generation was logged, or several with different request fields"
-              .formatted(binding.view(), missingCount[0]));
+          "%s is INCOMPLETE in %d rows, for which no read with the keys %s and the features of generation %d was logged, or several with different request fields"
+              .formatted(
+                  binding.view(),
+                  incompleteCount[0],
+                  binding.keyFields(),
+                  binding.getFingerprintsByNumber().keySet().iterator().next()));
     }
   }
 
-  private static void copyRow(ServedView view, LoggedRead.Row row, RowWriter writer) {
+  /**
+   * Takes each feature from the first of {@code found} that has it. Returns whether all had one.
+   */
+  private static boolean copyFeatures(
+      List<Match> found,
+      ManifestBinding binding,
+      Map<String, Collection<String>> fingerprintsByFeature,
+      RowWriter writer) {
+    int copiedCount = 0;
     writer.begin(0, 0);
     for (int column = 0; column < writer.getLayout().getColumnCount(); column++) {
       String name = writer.getLayout().getName(column);
-      boolean isLogged =
-          view.hasFeature(name)
-              && view.layout.getType(view.getColumn(name)) == writer.getLayout().getType(column);
-      FeatureStatus status = isLogged ? view.getStatus(row, name) : FeatureStatus.INCOMPLETE;
+      Match match =
+          findMatch(found, binding, name, fingerprintsByFeature.getOrDefault(name, List.of()));
+      if (match == null) {
+        writer.setMissing(column, FeatureStatus.INCOMPLETE);
+        continue;
+      }
+      copiedCount++;
+      ServedView view = match.getView(binding);
+      LoggedRead.Row row = match.vector.rows().get(match.findViewIndex(binding));
+      FeatureStatus status = view.getStatus(row, name);
       if (status == FeatureStatus.PRESENT) {
         writer.copyColumn(column, view.layout, row.bytes(), 0, view.getColumn(name));
       } else {
@@ -231,6 +290,18 @@ public final class LogJoin {
       }
     }
     writer.finish();
+    return copiedCount == fingerprintsByFeature.size();
+  }
+
+  private static @Nullable Match findMatch(
+      List<Match> found, ManifestBinding binding, String feature, Collection<String> fingerprints) {
+    for (Match match : found) {
+      ServedView view = match.getView(binding);
+      if (fingerprints.contains(view.fingerprint) && view.hasFeature(feature)) {
+        return match;
+      }
+    }
+    return null;
   }
 
   List<String> listWarnings() {
