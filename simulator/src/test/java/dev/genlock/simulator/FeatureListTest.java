@@ -88,10 +88,18 @@ class FeatureListTest extends SourceClusterFixture {
   }
 
   @Test
-  void manifestWithoutAClusterEqualsThatOfTheCluster() {
+  void manifestWithoutAClusterEqualsThatOfTheClusterExceptForSourceNumbers() {
     OfflineCatalog catalog = new OfflineCatalog(FILES);
 
-    assertThat(catalog.createManifest(MANIFEST).toJson()).isEqualTo(manifest.toJson());
+    Manifest offline = catalog.createManifest(MANIFEST);
+
+    assertThat(offline)
+        .usingRecursiveComparison()
+        .ignoringFields("views.generations.sourceNumber")
+        .isEqualTo(manifest);
+    assertThat(Manifest.fromJson(offline.toJson()).views())
+        .allMatch(
+            binding -> Integer.valueOf(0).equals(binding.getTrainedGeneration().sourceNumber()));
     assertThatThrownBy(
             () ->
                 catalog.createManifest(new AdminRequest.CreateManifest(List.of("sums@2:*"), false)))

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number its number in the cluster that created the manifest; another cluster may number the
  *     same {@code fingerprint} differently
- * @param sourceNumber the number of its source generation in that cluster, or null if unknown
+ * @param sourceNumber the number of its source generation in that cluster; {@link
+ *     #OFFLINE_SOURCE_NUMBER} if no cluster created the manifest, or null if unknown
  * @param hasRelease1Limits whether that cluster evaluates it with the cost limits of release 0.1.0
  */
 public record AcceptedGeneration(
@@ -26,6 +27,8 @@ public record AcceptedGeneration(
     ViewDefinition definition,
     @Nullable Integer sourceNumber,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasRelease1Limits) {
+  public static final int OFFLINE_SOURCE_NUMBER = 0;
+
   public AcceptedGeneration {
     Objects.requireNonNull(fingerprint, "fingerprint");
     Objects.requireNonNull(definition, "definition");

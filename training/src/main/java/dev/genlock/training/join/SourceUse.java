@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One source generation, or one grouping of an event source, that a manifest's trained generations
@@ -45,8 +46,11 @@ record SourceUse(
                 .formatted(viewName));
       }
       checkRetention(view.definition(), viewName);
+      String sourceName = Names.removeGroupingSuffix(source.name());
       GenerationName name =
-          new GenerationName(Names.removeGroupingSuffix(source.name()), view.sourceNumber());
+          view.sourceNumber() == AcceptedGeneration.OFFLINE_SOURCE_NUMBER
+              ? findOnlyGeneration(sourceName, histories.keySet())
+              : new GenerationName(sourceName, view.sourceNumber());
       TrainingSetRequest.History history =
           histories.getOrDefault(
               name, hasRecordedHistory ? TrainingSetRequest.History.RECORDED : null);
@@ -63,6 +67,18 @@ record SourceUse(
           .add(index);
     }
     return List.copyOf(uses.values());
+  }
+
+  /** A manifest from definition files does not tell which number a cluster gives its source. */
+  private static GenerationName findOnlyGeneration(String source, Set<GenerationName> givenNames) {
+    List<GenerationName> names =
+        givenNames.stream().filter(name -> name.name().equals(source)).toList();
+    if (names.size() > 1) {
+      throw invalidArgument(
+          "the manifest was created without a cluster, so it does not tell which of %s it reads; give only the files of the generation that has its definition"
+              .formatted(names));
+    }
+    return names.isEmpty() ? new GenerationName(source, 1) : names.getFirst();
   }
 
   private static void checkHistory(

@@ -3,8 +3,10 @@ package dev.genlock.registry.catalog.generation;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.FeatureReference;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -49,10 +51,36 @@ public final class OfflineCatalog {
   /** A feature of {@code request} may omit its generation, which can only be 1. */
   public Manifest createManifest(AdminRequest.CreateManifest request) {
     List<String> features = request.features().stream().map(OfflineCatalog::addGeneration).toList();
-    return ManifestManager.expandManifest(
-        editor,
-        ManifestManager.buildManifest(
-            editor, new AdminRequest.CreateManifest(features, request.allowDifferences())));
+    Manifest manifest =
+        ManifestManager.expandManifest(
+            editor,
+            ManifestManager.buildManifest(
+                editor, new AdminRequest.CreateManifest(features, request.allowDifferences())));
+    return new Manifest(
+        manifest.id(),
+        manifest.features(),
+        manifest.views().stream().map(OfflineCatalog::removeSourceNumbers).toList(),
+        manifest.requestViews());
+  }
+
+  /**
+   * A training set selects files by these numbers, which may mean other definitions in a cluster.
+   */
+  private static ViewBinding removeSourceNumbers(ViewBinding binding) {
+    return new ViewBinding(
+        binding.alias(),
+        binding.view(),
+        binding.keyFields(),
+        binding.generations().stream()
+            .map(
+                generation ->
+                    new AcceptedGeneration(
+                        generation.number(),
+                        generation.fingerprint(),
+                        generation.definition(),
+                        AcceptedGeneration.OFFLINE_SOURCE_NUMBER,
+                        generation.hasRelease1Limits()))
+            .toList());
   }
 
   private static String addGeneration(String feature) {
