@@ -80,7 +80,29 @@ final class ParquetLabels {
                 names.next(),
                 new FileColumn(
                     file, DuckDatabase.quoteIdentifier(row.getString(1)), row.getString(2))));
+    for (String name : copiedNames) {
+      FileColumn column = columns.get(name);
+      if (column != null && hasInfiniteNanoseconds(name, column)) {
+        throw invalidArgument(
+            "%s: column %s has the least or greatest time in nanoseconds, which cannot be copied; convert it to microseconds"
+                .formatted(file, formatValue(name)));
+      }
+    }
     return columns;
+  }
+
+  /** DuckDB reads those times as infinity. The footer shows them only if it has statistics. */
+  private boolean hasInfiniteNanoseconds(String name, FileColumn column) throws SQLException {
+    if (!column.type().equals("TIMESTAMP WITH TIME ZONE")) {
+      return false;
+    }
+    boolean[] hasNanoseconds = {false};
+    database.runQuery(
+        "SELECT count(*) > 0 FROM parquet_schema(%s) WHERE name = %s AND logical_type LIKE '%%NanoSeconds%%'"
+            .formatted(
+                DuckDatabase.quotePath(column.file().localPath()), DuckDatabase.quoteText(name)),
+        row -> hasNanoseconds[0] = row.getBoolean(1));
+    return hasNanoseconds[0] && hasRow(column, "isinf(" + column.identifier() + ")");
   }
 
   private String chooseType(String name, List<FileColumn> columns) throws SQLException {

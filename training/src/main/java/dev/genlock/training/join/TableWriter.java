@@ -75,6 +75,7 @@ final class TableWriter implements AutoCloseable {
   private final BackgroundThread appenderThread = new BackgroundThread();
   private List<@Nullable Object[]> batch = new ArrayList<>();
   private long batchBytes;
+  private long submittedBytes;
 
   TableWriter(DuckDatabase database, Schema schema) throws SQLException {
     isPacked = schema.isPacked();
@@ -123,6 +124,11 @@ final class TableWriter implements AutoCloseable {
     }
   }
 
+  /** Returns an estimate of the heap that all rows so far would take. */
+  long getByteCount() {
+    return submittedBytes + batchBytes;
+  }
+
   private static long estimateHeapBytes(@Nullable Object value) {
     return BYTES_PER_BOXED_VALUE
         + switch (value) {
@@ -139,6 +145,7 @@ final class TableWriter implements AutoCloseable {
   private void submitBatch() {
     List<@Nullable Object[]> rows = batch;
     batch = new ArrayList<>();
+    submittedBytes += batchBytes;
     batchBytes = 0;
     appenderThread.startTask(() -> rows.forEach(this::writeRow));
   }

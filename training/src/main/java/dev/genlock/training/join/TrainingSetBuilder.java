@@ -63,7 +63,7 @@ public final class TrainingSetBuilder {
   private static final int MAX_ROW_GROUP_SIZE = 122_880;
 
   /** Each of DuckDB's threads holds a row group of the output in memory. */
-  private static final int MAX_ROW_GROUP_VALUE_COUNT = 4 << 20;
+  private static final int MAX_ROW_GROUP_BYTES = 128 << 20;
 
   /** Returns, for consecutive lookups, the arguments of {@link ViewRows#computeRow}. */
   private interface RowFinder {
@@ -517,14 +517,23 @@ public final class TrainingSetBuilder {
     return "SELECT " + selectList + " FROM " + tables;
   }
 
-  private String createFormatOptions() {
+  private String createFormatOptions(int rowCount) {
     if (request.isCsvOutput()) {
       return "FORMAT csv, HEADER";
     }
+    long byteCount =
+        manifest.features().stream()
+            .map(this::getView)
+            .distinct()
+            .mapToLong(ViewColumns::getByteCount)
+            .sum();
     // DuckDB's dictionary encoding would store 0.0 and -0.0 as one value.
     return "FORMAT parquet, DICTIONARY_SIZE_LIMIT 0, ROW_GROUP_SIZE %s, KV_METADATA {'genlock.manifest': %s}"
         .formatted(
-            Math.min(MAX_ROW_GROUP_SIZE, MAX_ROW_GROUP_VALUE_COUNT / manifest.features().size()),
+            Math.clamp(
+                (long) MAX_ROW_GROUP_BYTES * rowCount / Math.max(1, byteCount),
+                1,
+                MAX_ROW_GROUP_SIZE),
             DuckDatabase.quoteText(manifest.id()));
   }
 
@@ -558,7 +567,7 @@ public final class TrainingSetBuilder {
                   .formatted(
                       query,
                       DuckDatabase.quoteText(temporaryFile.toString()),
-                      createFormatOptions()));
+                      createFormatOptions(expectedRowCount)));
       if (rowCount != expectedRowCount) {
         throw invalidArgument(request.entityPattern() + " changed while it was read");
       }

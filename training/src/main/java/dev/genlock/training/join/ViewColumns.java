@@ -35,6 +35,7 @@ final class ViewColumns {
   private final String fingerprint;
   private final List<Distribution.Builder> distributions;
   private final List<String> expressions;
+  private long byteCount;
 
   /** Selects the features of {@code manifest} that belong to {@code binding}. */
   ViewColumns(
@@ -80,6 +81,7 @@ final class ViewColumns {
         decodeRow(getRow.get(), rowStatus, values);
         writer.appendRow(values);
       }
+      byteCount = writer.getByteCount();
     }
   }
 
@@ -91,6 +93,11 @@ final class ViewColumns {
       values[2 * index + 1] = status.ordinal();
       distributions.get(index).addValue(status, values[2 * index]);
     }
+  }
+
+  /** Returns the estimated size of the written table. */
+  long getByteCount() {
+    return byteCount;
   }
 
   List<String> getFeatureNames() {

@@ -217,6 +217,57 @@ class TrainingSetBuilderTest {
   }
 
   @Test
+  void offlineManifestTakesTheOnlyGivenGenerationOfItsSource() {
+    Manifest manifest =
+        TestManifests.createManifest(
+            List.of(DEFINITIONS), AcceptedGeneration.OFFLINE_SOURCE_NUMBER, "prep@1:rate");
+    TrainingSetRequest.History files =
+        new TrainingSetRequest.History(List.of("a"), List.of(), null);
+    GenerationName first = new GenerationName("stats", 1);
+    GenerationName second = new GenerationName("stats", 2);
+
+    assertThat(SourceUse.resolveAll(manifest, Map.of(second, files), false))
+        .map(SourceUse::name)
+        .containsExactly(second);
+    assertThatThrownBy(
+            () -> SourceUse.resolveAll(manifest, Map.of(first, files, second, files), false))
+        .hasMessageContainingAll("without a cluster", "stats@1", "stats@2");
+  }
+
+  @Test
+  void rowGroupsOfWideRowsAreShort() throws Exception {
+    definitions =
+        DEFINITIONS
+            .replace("{name: seconds, type: int64}", "{name: text, type: string}")
+            .replace(
+                "type: int64, expression: \"3600 / seconds\"", "type: string, expression: text");
+    history = "id,event_time,text\n1,2020-01-01 10:00," + "a".repeat(40_000) + "\n";
+
+    build("entities.csv", "id,event_time\n" + "1,2020-01-01 10:30\n".repeat(5000));
+
+    List<Long> rowCounts = new ArrayList<>();
+    try (DuckDatabase database = new DuckDatabase()) {
+      database.runQuery(
+          "SELECT max(row_group_num_rows) FROM parquet_metadata(%s)"
+              .formatted(DuckDatabase.quotePath(directory.resolve("output.parquet"))),
+          row -> rowCounts.add(row.getLong(1)));
+    }
+    assertThat(rowCounts.getFirst()).isLessThanOrEqualTo(4096);
+  }
+
+  /**
+   * pandas wrote the file, with {@code Timestamp.max} in UTC and {@code write_statistics=False}.
+   */
+  @Test
+  void greatestZonedTimeIsRefusedWithoutStatisticsToo() throws IOException {
+    TrainingSetRequest request =
+        createRequest(Path.of("src/test/resources/max-time-without-statistics.parquet"));
+
+    assertThatThrownBy(() -> TrainingSetBuilder.build(request))
+        .hasMessageContainingAll("valid_to", "greatest time");
+  }
+
+  @Test
   void outputNamedCsvIsCsv() throws Exception {
     outputFileName = "output.csv";
 
