@@ -28,4 +28,10 @@ public final class GatewayFlags implements FlagsProvider {
   public Integer numCommonWorkers(TransportType transportType) {
     return Math.min(4, Runtime.getRuntime().availableProcessors());
   }
+
+  /** A request id in a query may be any text, such as a path. No parameter names a file. */
+  @Override
+  public Boolean allowDoubleDotsInQueryString() {
+    return true;
+  }
 }

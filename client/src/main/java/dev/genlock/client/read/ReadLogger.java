@@ -134,7 +134,10 @@ final class ReadLogger {
   CompletableFuture<Void> flushReads() {
     Batch finished = batch;
     batch = new Batch();
-    if (!finished.reads.isEmpty()) {
+    if (finished.reads.isEmpty() && droppedVectorCount > 0) {
+      unansweredBatches.add(finished);
+    }
+    if (!finished.reads.isEmpty() || droppedVectorCount > 0) {
       sendReads(finished, encodeReads(finished.reads));
     }
     return CompletableFuture.allOf(

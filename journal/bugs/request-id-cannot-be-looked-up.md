@@ -1,0 +1,11 @@
+# A request id with `..` could not be looked up
+
+**Found by** an independent test of feature logs.
+
+**Symptom.** The read was logged, and `log get` failed with "Invalid request path".
+
+**Cause.** Armeria refuses double dots in a query string by default.
+
+**Fix.** The gateway allows them. Armeria still refuses U+0000 and U+007F. Refusing reads with such ids would break programs that work today, so that remains a known issue.
+
+**Test.** The request id of `HistoryEndToEndTest`.
