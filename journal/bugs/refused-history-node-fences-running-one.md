@@ -8,4 +8,4 @@
 
 **Fix.** It first compares its location with the registered one and exports the erasures. Once it has fenced its predecessor, it repeats requests that may succeed later instead of exiting.
 
-**Test.** `HistoryEndToEndTest.refusedNodeLeavesTheRunningOneAlone`.
+**Test.** `HistoryEndToEndTest.checkRefusedNode`.

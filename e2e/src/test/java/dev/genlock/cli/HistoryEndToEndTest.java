@@ -2,6 +2,7 @@ package dev.genlock.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.genlock.cli.command.ExitCodes;
@@ -10,10 +11,14 @@ import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.Tables;
 import dev.genlock.history.log.StoredRead;
+import dev.genlock.history.node.HistoryNode;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.location.DataLocation;
+import dev.genlock.location.LocalLocation;
 import dev.genlock.protocol.admin.AdminRequest;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,21 +41,14 @@ class HistoryEndToEndTest {
 
   static final Set<String> ALERTS = Set.of("GenlockSkew", "GenlockDrift");
 
-  private static final String REQUEST_ID = "order 7/é";
+  private static final String REQUEST_ID = "order 7/../é";
 
   @TempDir Path directory;
 
   @Test
   void trainingSetsAndLogsEqualServingOrReportTheGap() throws Exception {
-    String location =
-        System.getProperty("genlock.history.location", directory.resolve("history").toString());
-    ClusterOptions options =
-        ClusterOptions.DEFAULT
-            .withFreeBasePort()
-            .withRegistryNodeCount(1)
-            .withStoreNodeCount(HistoryScenario.CACHE_MODE.equals("delayed") ? 6 : 3)
-            .withHistoryLocation(location);
-    try (TestCluster cluster = new TestCluster(options);
+    String location = getLocation();
+    try (TestCluster cluster = startCluster(location);
         HistoryScenario scenario = new HistoryScenario(cluster, SEED)) {
       changeRows(scenario);
       scenario.replaceRows();
@@ -58,7 +56,7 @@ class HistoryEndToEndTest {
       scenario.reshardKeyspaces(5);
       scenario.rollBackRows();
       changeRows(scenario);
-      killStore(cluster, scenario, 2);
+      scenario.killStore(2);
       changeRows(scenario);
       runRandomRounds(cluster, scenario);
       scenario.checkTrainingSet(location);
@@ -70,7 +68,7 @@ class HistoryEndToEndTest {
           .isGreaterThan(ROUND_COUNT > 0 ? 0 : 10 * skew.path("unchecked_vector_count").asInt());
       assertThat(readAllBlocks(location)).contains(HistoryScenario.ERASED_KEY);
 
-      eraseWhileHistoryIsDown(cluster, scenario, location);
+      eraseWhileHistoryIsDown(scenario, location);
       changeRows(scenario);
       assertThat(readAllBlocks(location))
           .contains("key-1")
@@ -83,6 +81,78 @@ class HistoryEndToEndTest {
       assertThat(getLoggedVectors(cluster)).hasSize(HistoryScenario.KEY_COUNT - 1);
       checkAlerts(cluster);
     }
+  }
+
+  @Test
+  void eachStepEqualsServingOrReportsTheGapAlsoWhileTheNodeIsStopped() throws Exception {
+    String location = getLocation() + "-steps";
+    try (TestCluster cluster = startCluster(location);
+        HistoryScenario scenario = new HistoryScenario(cluster, SEED)) {
+      int[] shardCount = {4};
+      List<HistoryScenario.ThrowingRunnable> steps =
+          List.of(
+              scenario::pushRows,
+              scenario::correctRows,
+              scenario::changeEvents,
+              () -> {
+                scenario.pushExpiringRow();
+                scenario.expireRow();
+              },
+              scenario::replaceRows,
+              scenario::rollBackRows,
+              () -> scenario.reshardKeyspaces(++shardCount[0]),
+              () -> scenario.killStore(1));
+      for (HistoryScenario.ThrowingRunnable step : steps) {
+        step.run();
+        scenario.stopHistoryNode();
+        step.run();
+        scenario.startHistoryNode();
+      }
+      scenario.pushRows();
+      scenario.checkTrainingSet(location);
+
+      scenario.eraseKey();
+      waitUntilPurged(scenario);
+      scenario.checkTrainingSet(location);
+      assertThat(readAllBlocks(location)).doesNotContain(HistoryScenario.ERASED_KEY);
+
+      scenario.readAndClose(REQUEST_ID);
+      assertThat(getLoggedVectors(cluster)).hasSize(2000);
+      checkRefusedNode(scenario, location);
+    }
+  }
+
+  /** A node that names the directory by another path must not fence the running one. */
+  private void checkRefusedNode(HistoryScenario scenario, String location) throws IOException {
+    if (!(DataLocation.parse(location) instanceof LocalLocation(Path path))) {
+      return;
+    }
+    HistoryDirectory history = new HistoryDirectory(DataLocation.of(path));
+    String writerId = history.readNewestIndex().writerId();
+    DataLocation link = DataLocation.of(Files.createSymbolicLink(directory.resolve("link"), path));
+
+    assertThatThrownBy(
+            () ->
+                HistoryNode.start(
+                    scenario.client,
+                    link,
+                    URI.create("http://127.0.0.1:1"),
+                    new SimpleMeterRegistry()))
+        .hasMessageContaining("the cluster's history is in " + location);
+    assertThat(history.readNewestIndex().writerId()).isEqualTo(writerId);
+  }
+
+  private String getLocation() {
+    return System.getProperty("genlock.history.location", directory.resolve("history").toString());
+  }
+
+  private static TestCluster startCluster(String location) {
+    return new TestCluster(
+        ClusterOptions.DEFAULT
+            .withFreeBasePort()
+            .withRegistryNodeCount(1)
+            .withStoreNodeCount(HistoryScenario.CACHE_MODE.equals("delayed") ? 6 : 3)
+            .withHistoryLocation(location));
   }
 
   private void checkLoggedRequest(TestCluster cluster, HistoryScenario scenario)
@@ -172,30 +242,19 @@ class HistoryEndToEndTest {
     scenario.pushRows();
   }
 
-  private static void killStore(TestCluster cluster, HistoryScenario scenario, int number)
-      throws Exception {
-    scenario.runStep(
-        "kill a store",
-        () -> {
-          cluster.getProcesses().killNode("store-" + number);
-          cluster.getProcesses().launchNode("store-" + number);
-        });
-  }
-
   private static void runRandomRounds(TestCluster cluster, HistoryScenario scenario)
       throws Exception {
     Random random = new Random(SEED);
     for (int round = 0; round < ROUND_COUNT; round++) {
       cluster.waitUntilReplicated();
       // The node is down during the round's change.
-      scenario.allowsGaps = random.nextBoolean();
-      if (scenario.allowsGaps) {
-        cluster.getProcesses().killNode("history-1");
+      if (random.nextBoolean()) {
+        scenario.stopHistoryNode();
       }
       changeRows(scenario);
       switch (random.nextInt(4)) {
         case 0 -> scenario.reshardKeyspaces(2 + round % 7);
-        case 1 -> killStore(cluster, scenario, 1 + random.nextInt(3));
+        case 1 -> scenario.killStore(1 + random.nextInt(3));
         case 2 -> scenario.replaceRows();
         default -> {
           scenario.replaceRows();
@@ -204,18 +263,14 @@ class HistoryEndToEndTest {
         }
       }
       changeRows(scenario);
-      cluster.getProcesses().startNode("history-1");
-      scenario.allowsGaps = false;
-      scenario.waitForHistory();
+      scenario.startHistoryNode();
     }
   }
 
   /** The reshard removes the logs that the history node has not read. */
-  private static void eraseWhileHistoryIsDown(
-      TestCluster cluster, HistoryScenario scenario, String location) throws Exception {
-    scenario.waitForHistory();
-    scenario.allowsGaps = true;
-    cluster.getProcesses().killNode("history-1");
+  private static void eraseWhileHistoryIsDown(HistoryScenario scenario, String location)
+      throws Exception {
+    scenario.stopHistoryNode();
     alterLoggedValue(location);
     changeRows(scenario);
     scenario.reshardKeyspaces(11);
@@ -225,14 +280,16 @@ class HistoryEndToEndTest {
         .until(
             () -> scenario.client.callAdmin(new AdminRequest.GetErasures()).erasures().getFirst(),
             erasure -> erasure.pendingNodeIds().equals(List.of("history")));
-    cluster.getProcesses().startNode("history-1");
+    scenario.startHistoryNode();
+    waitUntilPurged(scenario);
+  }
+
+  private static void waitUntilPurged(HistoryScenario scenario) {
     scenario
         .client
         .getErasureClient()
         .waitUntilPurged(
             scenario.client.callAdmin(new AdminRequest.GetErasures()).erasures().getFirst());
-    scenario.allowsGaps = false;
-    scenario.waitForHistory();
   }
 
   private static String readAllBlocks(String location) throws IOException {

@@ -11,6 +11,9 @@ import dev.genlock.client.SourceWriter;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.HistoryDirectory;
+import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.Tables;
+import dev.genlock.history.file.WatermarkSample;
 import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
@@ -20,10 +23,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -36,13 +40,17 @@ import org.jspecify.annotations.Nullable;
  * Changes a cluster step by step, and notes what a training set may say for times in and between
  * the steps. The oracle is serving itself, and for a key that is written throughout, the times of
  * its writes.
+ *
+ * <p>The seed fixes the steps, their rows and the order of the rows' times. Labels are placed by
+ * the store nodes' own clocks, so no check depends on how long anything takes.
  */
 final class HistoryScenario implements AutoCloseable {
   static final int KEY_COUNT = 12;
   static final String ERASED_KEY = "key-to-erase";
 
-  /** Exceeds the error between the cluster times of two local processes. */
-  private static final long CLOCK_MARGIN_MICROS = 20_000;
+  private static final String HISTORY_NODE = "history-1";
+  private static final long VISIT_STALENESS_MICROS = 2_000_000;
+  private static final long VISIT_RETENTION_MICROS = 3_000_000;
 
   /** With {@code delayed}, each reshard makes the keyspaces delayed. */
   static final String CACHE_MODE = System.getProperty("genlock.history.caches", "none");
@@ -90,7 +98,13 @@ final class HistoryScenario implements AutoCloseable {
   private final List<Label> labels = new ArrayList<>();
   private final List<Tick> ticks = new CopyOnWriteArrayList<>();
   private final List<Map<String, Object>> orders = new ArrayList<>();
-  private final TreeMap<Long, Long> visitEventTimes = new TreeMap<>();
+  private final List<Visit> visits = new ArrayList<>();
+  private final StoreClocks clocks;
+  private final Instant startTime = Instant.now();
+
+  /** The newest time of a row of stats, which each step advances. */
+  private Instant rowTime = startTime.minus(Duration.ofHours(12));
+
   private final CompletableFuture<Void> ticker;
   private final CompletableFuture<Void> loggedReads;
   private volatile boolean isClosed;
@@ -99,7 +113,7 @@ final class HistoryScenario implements AutoCloseable {
   private boolean isErased;
 
   /** Whether the history node may be missing changes. */
-  boolean allowsGaps;
+  private boolean allowsGaps;
 
   /** {@code states} are the served values that the time may have had, by key and view. */
   private record Label(
@@ -107,6 +121,15 @@ final class HistoryScenario implements AutoCloseable {
 
   /** The write of all keys whose amount is the index of the tick. */
   private record Tick(long sentMicros, CompletableFuture<Long> acknowledgedMicros) {}
+
+  /** A row of key 1 that expires, with the bounds of its commit and of its removal. */
+  private static final class Visit {
+    long eventMicros;
+    long sentMicros;
+    long acknowledgedMicros;
+    long keptUntilMicros;
+    long removedSinceMicros = Long.MAX_VALUE;
+  }
 
   HistoryScenario(TestCluster cluster, long seed) throws IOException {
     this.cluster = cluster;
@@ -127,8 +150,8 @@ final class HistoryScenario implements AutoCloseable {
     cluster.runForJson("deployment", "log", "eta", "--sample=1");
     reader = client.openReader("eta", Manifest.read(manifestFile));
     await().until(() -> readState(), next -> !next.toString().contains("INCOMPLETE"));
-    // The history node samples the watermarks.
-    waitUntil(client.getClusterTimeMicros() + 1_000_000);
+    clocks = new StoreClocks(cluster.getProcesses().getStoreAddresses());
+    waitForWatermarks();
     state = readState();
     SourceWriter writer = client.openWriter("ticks", 1, null);
     ticker = CompletableFuture.runAsync(() -> writeTicks(writer), Thread::startVirtualThread);
@@ -151,13 +174,13 @@ final class HistoryScenario implements AutoCloseable {
   private void writeTicks(SourceWriter writer) {
     while (!isClosed) {
       long amount = ticks.size();
-      Tick tick = new Tick(client.getClusterTimeMicros(), new CompletableFuture<>());
+      Tick tick = new Tick(clocks.readTimes().getMin(), new CompletableFuture<>());
       ticks.add(tick);
       writer.write(
           IntStream.range(1, KEY_COUNT)
-              .mapToObj(key -> createRow(key, Instant.now(), amount))
+              .mapToObj(key -> createRow(key, startTime.plusMillis(amount), amount))
               .toList());
-      tick.acknowledgedMicros.complete(client.getClusterTimeMicros());
+      tick.acknowledgedMicros.complete(clocks.readTimes().getMax());
       waitUntil(tick.sentMicros + 30_000);
     }
   }
@@ -175,7 +198,7 @@ final class HistoryScenario implements AutoCloseable {
 
   private Map<String, Object> createOrder() {
     Map<String, Object> order =
-        createRow(selectKey(), Instant.now().minusSeconds(random.nextInt(3600)), ++lastAmount);
+        createRow(selectKey(), startTime.minusSeconds(random.nextInt(3600)), ++lastAmount);
     order.putAll(Map.of("order_id", lastAmount, "zone_id", random.nextInt(3)));
     orders.add(order);
     return order;
@@ -191,9 +214,7 @@ final class HistoryScenario implements AutoCloseable {
         .limit(KEY_COUNT)
         .distinct()
         .mapToObj(
-            key ->
-                createRow(
-                    key, Instant.now().minusMillis(random.nextInt(maxAgeMillis)), ++lastAmount))
+            key -> createRow(key, rowTime.minusMillis(random.nextInt(maxAgeMillis)), ++lastAmount))
         .toList();
   }
 
@@ -226,7 +247,7 @@ final class HistoryScenario implements AutoCloseable {
                 "stats@1",
                 writeFile(createRows(1000)),
                 "--mode=replace",
-                "--as-of=" + Instant.now(),
+                "--as-of=" + rowTime,
                 "--max-delete-fraction=1"));
   }
 
@@ -248,12 +269,51 @@ final class HistoryScenario implements AutoCloseable {
     runStep(
         "push an expiring row",
         () -> {
-          long timeMicros = client.getClusterTimeMicros();
-          client
-              .openWriter("visits", 1, null)
-              .write(List.of(createRow(1, Timestamps.toInstant(timeMicros), timeMicros)));
-          visitEventTimes.put(timeMicros, client.getClusterTimeMicros());
+          SourceWriter writer = client.openWriter("visits", 1, null);
+          Visit visit = new Visit();
+          visit.sentMicros = clocks.readTimes().getMin();
+          visit.eventMicros = visit.sentMicros;
+          writer.write(
+              List.of(createRow(1, Timestamps.toInstant(visit.eventMicros), visits.size())));
+          visit.acknowledgedMicros = clocks.readTimes().getMax();
+          visit.keptUntilMicros = visit.eventMicros + VISIT_RETENTION_MICROS;
+          visits.add(visit);
         });
+  }
+
+  /** Takes one step for each status of the last expiring row that is still to come. */
+  void expireRow() throws Exception {
+    for (Set<String> statuses : List.of(Set.of("STALE", "NOT_FOUND"), Set.of("NOT_FOUND"))) {
+      runStep(
+          "expire",
+          () ->
+              await()
+                  .atMost(Duration.ofMinutes(2))
+                  .pollInSameThread()
+                  .until(() -> statuses.contains(observeState().get(1).get(VISIT_INDEX))));
+    }
+  }
+
+  void killStore(int number) throws Exception {
+    cluster.waitUntilReplicated();
+    runStep(
+        "kill a store",
+        () -> {
+          cluster.getProcesses().killNode("store-" + number);
+          cluster.getProcesses().launchNode("store-" + number);
+        });
+  }
+
+  void stopHistoryNode() {
+    waitForHistory();
+    allowsGaps = true;
+    cluster.getProcesses().killNode(HISTORY_NODE);
+  }
+
+  void startHistoryNode() {
+    cluster.getProcesses().startNode(HISTORY_NODE);
+    allowsGaps = false;
+    waitForHistory();
   }
 
   void reshardKeyspaces(int shardCount) throws Exception {
@@ -287,32 +347,56 @@ final class HistoryScenario implements AutoCloseable {
   /** Runs a step that changes each feature at most once. */
   void runStep(String name, ThrowingRunnable step) throws Exception {
     List<List<String>> before = state;
-    long startMicros = client.getClusterTimeMicros();
+    rowTime = rowTime.plusMillis(500);
+    long startMicros = clocks.awaitBoundary();
     step.run();
-    state = readState();
-    long endMicros = client.getClusterTimeMicros();
+    state = observeState();
+    long endMicros = clocks.awaitBoundary();
     // A reshard leaves a short gap for the keys that are written meanwhile, and so does a scan.
     boolean mayLeaveGap = allowsGaps || List.of("reshard", "kill a store").contains(name);
-    random
-        .longs(10, startMicros, endMicros)
-        .forEach(
-            micros ->
-                labels.add(
-                    new Label("during " + name, micros, List.of(before, state), mayLeaveGap)));
-    labels.add(
-        new Label("after " + name, endMicros + CLOCK_MARGIN_MICROS, List.of(state), mayLeaveGap));
-    waitUntil(endMicros + 2 * CLOCK_MARGIN_MICROS);
+    for (int count = 0; count < 10; count++) {
+      // A draw between two times would consume a varying amount of the random sequence.
+      long micros = startMicros + (long) (random.nextDouble() * (endMicros - startMicros));
+      labels.add(new Label("during " + name, micros, List.of(before, state), mayLeaveGap));
+    }
+    labels.add(new Label("after " + name, endMicros, List.of(state), mayLeaveGap));
     if (List.of("replace", "roll back", "reshard", "kill a store").contains(name)) {
       waitForHistory();
     }
   }
 
+  /** Reads the state, and notes whether the last expiring row is still there. */
+  private List<List<String>> observeState() {
+    long startMicros = clocks.readTimes().getMin();
+    List<List<String>> served = readState();
+    if (!visits.isEmpty()) {
+      Visit visit = visits.getLast();
+      if (served.get(1).get(VISIT_INDEX).equals("NOT_FOUND")) {
+        visit.removedSinceMicros = Math.min(visit.removedSinceMicros, clocks.readTimes().getMax());
+      } else {
+        // A removal counts from the start of its commit, during which reads still get the row.
+        visit.keptUntilMicros = Math.max(visit.keptUntilMicros, findLastTickMicros(startMicros));
+      }
+    }
+    return served;
+  }
+
+  /**
+   * Returns the start of the last tick that had ended by a time. It wrote to the shard of key 1, so
+   * every entry that the shard had begun before it was committed by then.
+   */
+  private long findLastTickMicros(long timeMicros) {
+    return ticks.stream()
+        .filter(tick -> tick.acknowledgedMicros.getNow(Long.MAX_VALUE) < timeMicros)
+        .mapToLong(Tick::sentMicros)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns once the history node has published the present, with its scans. */
-  void waitForHistory() {
-    long timeMicros = client.getClusterTimeMicros();
-    HistoryDirectory history =
-        new HistoryDirectory(
-            DataLocation.parse(client.callAdmin(new AdminRequest.GetHistoryNode()).location()));
+  private void waitForHistory() {
+    long timeMicros = clocks.readTimes().getMax();
+    HistoryDirectory history = openHistory();
     await()
         .atMost(Duration.ofMinutes(2))
         .until(
@@ -321,6 +405,37 @@ final class HistoryScenario implements AutoCloseable {
                 allowsGaps
                     || index.sources().stream()
                         .allMatch(source -> index.computeRecordedMicros(source) >= timeMicros));
+  }
+
+  /** Returns once the history has the watermarks that make the aggregates complete. */
+  private void waitForWatermarks() {
+    HistoryDirectory history = openHistory();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> {
+              HistoryIndex index = history.readNewestIndex();
+              Set<Integer> completeIds = new HashSet<>();
+              for (HistoryIndex.Source source : index.sources()) {
+                history.readBlocks(
+                    index,
+                    Tables.getWatermarkTable(source.id()),
+                    Long.MIN_VALUE,
+                    Long.MAX_VALUE,
+                    block -> {
+                      if (WatermarkSample.fromBlock(block).watermark().completeSinceMicros() <= 0) {
+                        completeIds.add(source.id());
+                      }
+                    });
+              }
+              return completeIds.size() == 2;
+            });
+    waitForHistory();
+  }
+
+  private HistoryDirectory openHistory() {
+    return new HistoryDirectory(
+        DataLocation.parse(client.callAdmin(new AdminRequest.GetHistoryNode()).location()));
   }
 
   interface ThrowingRunnable {
@@ -378,7 +493,9 @@ final class HistoryScenario implements AutoCloseable {
                           + Timestamps.toInstant(label.timeMicros)));
     }
     Path output = directory.resolve("train.csv");
-    CommandResult.runCommand(
+    waitForHistory();
+    CommandResult result =
+        CommandResult.runCommand(
             "training-set",
             "--manifest",
             manifestFile,
@@ -387,8 +504,8 @@ final class HistoryScenario implements AutoCloseable {
             "--entities",
             Files.write(directory.resolve("labels.csv"), lines),
             "-o",
-            output)
-        .assertSuccess();
+            output);
+    result.assertSuccess();
     List<String> rows = Files.readAllLines(output);
     assertThat(rows).hasSameSizeAs(lines);
     int gapCount = 0;
@@ -398,6 +515,7 @@ final class HistoryScenario implements AutoCloseable {
       for (int view = 0; view < VIEWS.size(); view++) {
         String value = cells[3 + view].isEmpty() ? cells[3 + VIEWS.size() + view] : cells[3 + view];
         if (label.allowsGaps && value.equals("INCOMPLETE")) {
+          assertThat(result.stderr()).contains(" " + VIEWS.get(view) + " is INCOMPLETE in ");
           gapCount++;
         } else {
           assertThat(value)
@@ -410,46 +528,66 @@ final class HistoryScenario implements AutoCloseable {
   }
 
   private List<String> listExpectedValues(Label label, int keyIndex, int view) {
-    long minMicros = label.timeMicros - CLOCK_MARGIN_MICROS;
-    long maxMicros = label.timeMicros + CLOCK_MARGIN_MICROS;
+    long timeMicros = label.timeMicros;
     if (keyIndex == 0 && isErased && view != ZONE_INDEX) {
       return List.of(view < 3 ? "NOT_FOUND" : "0");
     } else if (keyIndex > 0 && view == TICK_INDEX) {
       long first =
           ticks.stream()
-                  .filter(tick -> tick.acknowledgedMicros.getNow(Long.MAX_VALUE) < minMicros)
+                  .filter(tick -> tick.acknowledgedMicros.getNow(Long.MAX_VALUE) <= timeMicros)
                   .count()
               - 1;
       return LongStream.range(
-              first, ticks.stream().filter(tick -> tick.sentMicros < maxMicros).count())
+              first, ticks.stream().filter(tick -> tick.sentMicros <= timeMicros).count())
           .mapToObj(amount -> amount < 0 ? "NOT_FOUND" : Long.toString(amount))
           .toList();
     } else if (keyIndex == 1 && view == VISIT_INDEX) {
-      List<String> values = new ArrayList<>(List.of("NOT_FOUND"));
-      visitEventTimes
-          .headMap(maxMicros)
-          .forEach(
-              (eventMicros, acknowledgedMicros) -> {
-                if (acknowledgedMicros < minMicros) {
-                  values.clear();
-                }
-                long ageMicros = label.timeMicros - eventMicros;
-                values.add(ageMicros > 2_000_000 ? "STALE" : eventMicros.toString());
-                if (ageMicros > 6_000_000) {
-                  values.add("NOT_FOUND");
-                }
-              });
-      return values;
+      return listExpectedVisits(timeMicros);
     }
     return label.states.stream().map(served -> served.get(keyIndex).get(view)).toList();
+  }
+
+  private List<String> listExpectedVisits(long timeMicros) {
+    List<String> values = new ArrayList<>(List.of("NOT_FOUND"));
+    for (int index = 0;
+        index < visits.size() && visits.get(index).sentMicros <= timeMicros;
+        index++) {
+      Visit visit = visits.get(index);
+      // A store ignores a row that has expired on its way.
+      boolean mayBeIgnored = visit.acknowledgedMicros - visit.eventMicros > VISIT_RETENTION_MICROS;
+      if (visit.acknowledgedMicros <= timeMicros && !mayBeIgnored) {
+        values.clear();
+      }
+      if (timeMicros < visit.removedSinceMicros) {
+        values.add(
+            timeMicros - visit.eventMicros > VISIT_STALENESS_MICROS
+                ? "STALE"
+                : Integer.toString(index));
+      }
+      if (timeMicros > visit.keptUntilMicros) {
+        values.add("NOT_FOUND");
+      }
+    }
+    return values;
   }
 
   @Override
   public void close() {
     isClosed = true;
-    try (client) {
+    try (client;
+        clocks) {
       ticker.join();
       loggedReads.join();
+    }
+  }
+
+  /** Reads a large batch with a client of its own, which it closes at once. */
+  void readAndClose(String requestId) {
+    try (GenlockClient job = cluster.connectClient()) {
+      FeatureReader jobReader = job.openReader("eta", Manifest.read(manifestFile));
+      List<Map<String, Object>> keys =
+          IntStream.range(1, 2001).mapToObj(HistoryScenario::getKeys).toList();
+      var _ = jobReader.getVectors(jobReader.convertKeys(keys).setRequestId(requestId));
     }
   }
 }
