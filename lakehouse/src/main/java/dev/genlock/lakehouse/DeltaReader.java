@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.file.TableColumnType;
 import dev.genlock.ingest.file.TableFileCheck;
 import dev.genlock.ingest.file.TableReader;
 import dev.genlock.ingest.file.TableReader.TableFormat;
@@ -83,6 +84,9 @@ public final class DeltaReader implements TableReader {
     return new TableSnapshot(
         snapshot.getVersion(),
         snapshot.getSchema().fieldNames(),
+        snapshot.getSchema().fields().stream()
+            .map(field -> convertType(field.getDataType()))
+            .toList(),
         columnNames -> listFiles(snapshot, columnNames));
   }
 
@@ -201,6 +205,28 @@ public final class DeltaReader implements TableReader {
       case DateType _, TimestampType _, TimestampNTZType _ ->
           Timestamps.toInstant(Timestamps.parseMicros(text));
       default -> throw invalidArgument("the partition type " + type + " is not supported");
+    };
+  }
+
+  /** {@link #readValue} refuses the values of the types that are not named here. */
+  private static TableColumnType convertType(DataType type) {
+    return switch (type) {
+      case BooleanType _ -> TableColumnType.of("BOOLEAN");
+      case ByteType _ -> TableColumnType.of("TINYINT");
+      case ShortType _ -> TableColumnType.of("SMALLINT");
+      case IntegerType _ -> TableColumnType.of("INTEGER");
+      case LongType _ -> TableColumnType.of("BIGINT");
+      case FloatType _ -> TableColumnType.of("FLOAT");
+      case DoubleType _ -> TableColumnType.of("DOUBLE");
+      case DecimalType decimal ->
+          TableColumnType.createDecimal(decimal.getPrecision(), decimal.getScale());
+      case StringType _ -> TableColumnType.TEXT;
+      case BinaryType _ -> TableColumnType.of("BLOB");
+      case DateType _ -> TableColumnType.of("DATE");
+      case TimestampType _ -> TableColumnType.of("TIMESTAMPTZ");
+      case TimestampNTZType _ -> TableColumnType.of("TIMESTAMP");
+      case ArrayType array -> convertType(array.getElementType()).toList();
+      default -> TableColumnType.TEXT;
     };
   }
 

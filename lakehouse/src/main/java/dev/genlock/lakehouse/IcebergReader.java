@@ -3,6 +3,7 @@ package dev.genlock.lakehouse;
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.ingest.file.TableColumnType;
 import dev.genlock.ingest.file.TableFileCheck;
 import dev.genlock.ingest.file.TableReader;
 import dev.genlock.ingest.file.TableReader.TableFormat;
@@ -83,6 +84,7 @@ public final class IcebergReader implements TableReader {
     return new TableSnapshot(
         snapshot.snapshotId(),
         scan.schema().columns().stream().map(Types.NestedField::name).toList(),
+        scan.schema().columns().stream().map(column -> convertType(column.type())).toList(),
         columnNames -> listFiles(scan, columnNames));
   }
 
@@ -165,6 +167,28 @@ public final class IcebergReader implements TableReader {
             ? DateTimeUtil.timestamptzFromNanos(nanos)
             : DateTimeUtil.timestampFromNanos(nanos))
         : IdentityPartitionConverters.convertConstant(type, value);
+  }
+
+  /** {@link #convertValue} gives text for the types that are not named here, or refuses them. */
+  private static TableColumnType convertType(Type type) {
+    return switch (type) {
+      case Types.BooleanType _ -> TableColumnType.of("BOOLEAN");
+      case Types.IntegerType _ -> TableColumnType.of("INTEGER");
+      case Types.LongType _ -> TableColumnType.of("BIGINT");
+      case Types.FloatType _ -> TableColumnType.of("FLOAT");
+      case Types.DoubleType _ -> TableColumnType.of("DOUBLE");
+      case Types.DecimalType decimal ->
+          TableColumnType.createDecimal(decimal.precision(), decimal.scale());
+      case Types.UUIDType _ -> TableColumnType.of("UUID");
+      case Types.BinaryType _, Types.FixedType _ -> TableColumnType.of("BLOB");
+      case Types.DateType _ -> TableColumnType.of("DATE");
+      case Types.TimestampType time ->
+          TableColumnType.of(time.shouldAdjustToUTC() ? "TIMESTAMPTZ" : "TIMESTAMP");
+      case Types.TimestampNanoType time ->
+          TableColumnType.of(time.shouldAdjustToUTC() ? "TIMESTAMPTZ" : "TIMESTAMP_NS");
+      case Types.ListType list -> convertType(list.elementType()).toList();
+      default -> TableColumnType.TEXT;
+    };
   }
 
   private static @Nullable Object convertValue(@Nullable Object value) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.ingest.file.DataFiles;
+import dev.genlock.ingest.file.TableColumnType;
 import dev.genlock.location.DataLocation;
 import dev.genlock.testing.S3Server;
 import io.delta.kernel.internal.deletionvectors.Base85Codec;
@@ -65,6 +67,18 @@ class DeltaReaderTest extends TableFixture {
         .containsExactly(
             "[[0.0, 0.5], 2027-01-01T00:00:00Z, 0, 1969-12-31T23:59:59.000001Z]",
             "[[2.0, 0.5], 2027-01-01T00:00:00Z, 2, 1969-12-31T23:59:59.000001Z]");
+  }
+
+  @Test
+  void columnsStateTheirTypes() throws IOException {
+    createTable(false, "deletionVectors");
+
+    assertThat(List.of("id", "scores", "day"))
+        .map(DataFiles.findFiles(List.of(table.toString()))::findTableColumnType)
+        .containsExactly(
+            TableColumnType.of("BIGINT"),
+            TableColumnType.of("FLOAT").toList(),
+            TableColumnType.of("DATE"));
   }
 
   @Test

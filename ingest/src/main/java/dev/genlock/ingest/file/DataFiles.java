@@ -61,6 +61,12 @@ public final class DataFiles {
     return warnings;
   }
 
+  /** Returns null unless the files are one table that has {@code column}. */
+  public @Nullable TableColumnType findTableColumnType(String column) {
+    Table table = paths.size() == 1 ? tablesByPath.get(paths.getFirst()) : null;
+    return table == null ? null : table.findColumnType(column);
+  }
+
   /** Returns the local copies of the files if all are Parquet, and otherwise null. */
   public @Nullable List<DataFile> fetchParquetFiles(DuckDatabase database) {
     if (!tablesByPath.isEmpty()) {

@@ -58,6 +58,11 @@ final class Table {
     return name.location();
   }
 
+  @Nullable TableColumnType findColumnType(String column) {
+    int index = snapshot.columnNames().indexOf(column);
+    return index < 0 ? null : snapshot.columnTypes().get(index);
+  }
+
   /** Returns the parts in order of their paths, and one even if the table has no file. */
   List<FilePart> listParts(FieldMatcher matcher, FieldConverter converter) {
     int[] columnsByField = matcher.matchColumns(name, snapshot.columnNames());

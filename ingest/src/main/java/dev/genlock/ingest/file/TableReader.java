@@ -21,7 +21,8 @@ public interface TableReader {
   }
 
   /** One immutable state of a table. Its {@code id} is a version or a snapshot id. */
-  record TableSnapshot(long id, List<String> columnNames, FileLister lister) {}
+  record TableSnapshot(
+      long id, List<String> columnNames, List<TableColumnType> columnTypes, FileLister lister) {}
 
   /** Lists the data files of a snapshot, for reads of some of its columns. */
   @FunctionalInterface

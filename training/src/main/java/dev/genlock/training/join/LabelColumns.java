@@ -6,6 +6,7 @@ import dev.genlock.ingest.file.DataFile;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.FileRows;
+import dev.genlock.ingest.file.TableColumnType;
 import dev.genlock.ingest.file.UntypedValue;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the undeclared columns of the entity rows to the output. Parquet columns keep their types.
- * Those of text files get a {@link LabelType}, unless the output is text too.
+ * Passes the undeclared columns of the entity rows to the output. Those of Parquet files and tables
+ * keep their types. Those of text files get a {@link LabelType}, unless the output is text too.
  */
 final class LabelColumns {
   private static final String TABLE = "labels";
@@ -68,7 +69,10 @@ final class LabelColumns {
     List<Selection.Column> columns = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
       String column = expressions.get(index);
-      if (!request.isCsvOutput()) {
+      TableColumnType tableType = entities.getFiles().findTableColumnType(names.get(index));
+      if (tableType != null) {
+        column = tableType.formatConversion(column);
+      } else if (!request.isCsvOutput()) {
         column += "::" + types.get(index).getSqlType();
         types.get(index).findWarning(names.get(index)).ifPresent(warnings::add);
       }
