@@ -143,6 +143,21 @@ def test_invalid_manifest_file_is_named(tmp_path, text, expected_message):
         genlock.Manifest.read(tmp_path / "model.json")
 
 
+def test_slow_answer_about_the_active_model_is_asked_again(gateway, monkeypatch):
+    with genlock.connect(gateway.url) as client:
+        reader = client.open_reader("eta", MANIFEST)
+        answers = iter([(1.9, "outdated"), (1.7, "current")])
+
+        async def describe_reader(*_):
+            seconds, model = next(answers)
+            gateway.now += seconds
+            return messages.DescribeReaderResponse(active_model=model)
+
+        monkeypatch.setattr("genlock._connection.Connection.call", describe_reader)
+
+        assert reader.get_active_model().version == "current"
+
+
 def test_http_response_that_outlives_its_lease_is_read_again(gateway, monkeypatch):
     gateway.description = messages.DescribeReaderResponse(serves_http_reads=True)
     gateway.delays = [1.001, 0.999]

@@ -111,6 +111,18 @@ class RepeatedWriteTest {
   }
 
   @Test
+  @ExpectedToFail(value = "later-write-loses-tie", withExceptions = AssertionError.class)
+  void repeatWithoutAKeyOrACreatedTimeKeepsTheLaterWrite() {
+    gateway.applyDefinitions("keyless");
+    WriteRowsRequest first = createRequest("keyless", false, TIME, 1).build();
+    connectStub().writeRows(first);
+    connectStub().writeRows(createRequest("keyless", false, TIME, 2).build());
+    connectStub().writeRows(first);
+
+    assertThat(readValue("keyless")).isEqualTo(2);
+  }
+
+  @Test
   void grpcRefusesToPrepareAndWriteInOneRequest() {
     gateway.applyDefinitions("both");
     write("grpc", "both", false, 5, "bad");

@@ -460,6 +460,22 @@ class LeaseDelegateTest extends SourceClusterFixture {
     assertThat(getWatchState()).isEqualTo(PromotionWatch.State.ROLLED_BACK);
   }
 
+  @Test
+  void pausedDelegatesThatWereTakenForStoppedGrantNoLeaseWithoutTheRegistry() {
+    startServing(5);
+    List<SimulatedStoreServer> paused = cluster.storeServers.subList(1, 5);
+    paused.forEach(store -> store.getHost().findProcess().pause(20 * SECOND_NANOS));
+    cutAllButTheFirstStoreFromTheRegistry();
+    runForMillis(10_000);
+    paused.forEach(
+        store -> callAdmin(new AdminRequest.ConfirmNodeStopped(store.getHost().getName())));
+    callAdmin(new AdminRequest.DeleteDeployment("eta", true));
+    runForMillis(15_000);
+
+    assertThat(paused)
+        .noneMatch(store -> store.getLease().isValid(store.getHost().findProcess().getNanoTime()));
+  }
+
   /** Returns a key without a row in a shard that the first store node reads. */
   private long findKeyOfFirstStore() {
     ClusterImage image = cluster.getImage();

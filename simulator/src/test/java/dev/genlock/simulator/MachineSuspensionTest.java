@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The monotonic clock of a suspended machine stands still, and its wall clock does not. */
 class MachineSuspensionTest extends SourceClusterFixture {
@@ -41,6 +42,18 @@ class MachineSuspensionTest extends SourceClusterFixture {
     overwriteDuringSuspension(store);
 
     assertThat(awaitResult(readText().exceptionally(_ -> "refused"))).isEqualTo("refused");
+  }
+
+  @Test
+  @ExpectedToFail(value = "unnoticed-suspension", withExceptions = AssertionError.class)
+  void storeWhoseTwoClocksStoodStillDoesNotServeAnOverwrittenRow() {
+    SimulatedHost store = getStore(1).getHost();
+    // The step cancels the time by which the wall clock advances during the suspension.
+    scheduler.schedule(
+        TimeUnit.MILLISECONDS.toNanos(SUSPENSION_MILLIS / 2),
+        () -> store.setWallStepMicros(-TimeUnit.MILLISECONDS.toMicros(SUSPENSION_MILLIS)));
+
+    resumedStoreDoesNotServeAnOverwrittenRow();
   }
 
   @Test

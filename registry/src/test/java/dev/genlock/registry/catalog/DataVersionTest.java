@@ -329,6 +329,17 @@ class DataVersionTest extends DataVersionFixture {
   }
 
   @Test
+  void resultOfARollbackOutlastsThoseOfLaterLoads() {
+    replace(1, getNow());
+    DataChangeReply rollback = rollBackSource(1, null);
+    for (int count = 0; count < 20; count++) {
+      replace(1, getNow());
+    }
+
+    assertThat(fetchChange(rollback).state()).isEqualTo(DataChangeReply.State.SERVED);
+  }
+
+  @Test
   void rollbackLeavesAFedGenerationThatWasLoadedSince() {
     apply(formatSource(SETTINGS, "wider"));
     replace(2, getNow());

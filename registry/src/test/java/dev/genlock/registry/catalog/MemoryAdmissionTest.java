@@ -21,8 +21,10 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RowSample;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {
@@ -64,6 +66,25 @@ class MemoryAdmissionTest extends DataVersionFixture {
 
   private BeginLoad createLoad(long rowCount) {
     return new BeginLoad("stats", 1, rowCount, rowCount * TEXT_BYTES, createSample(100));
+  }
+
+  @Test
+  @ExpectedToFail(value = "owner-measures-stored-values", withExceptions = AssertionError.class)
+  void sizesThatAnOwnerSeesDoNotDependOnStoredValues() {
+    storeRows(1000, 0);
+    AdminOptions owner = AdminOptions.DEFAULT.withOwnedNames(List.of("team_*"));
+
+    assertThat(
+            Stream.of("x", "y")
+                .map(
+                    letter ->
+                        formatTextView(
+                            "team_" + letter,
+                            "string",
+                            "text.startsWith('%s') ? text : ''".formatted(letter)))
+                .map(view -> call(createApply(view), owner).requiredBytes())
+                .distinct())
+        .hasSize(1);
   }
 
   @Test

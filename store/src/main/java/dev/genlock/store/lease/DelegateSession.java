@@ -38,6 +38,12 @@ final class DelegateSession {
 
     boolean isRegistryLate();
 
+    /**
+     * Returns whether this process was paused for longer than a lease, and has had no grant of the
+     * registry since. An operator may have confirmed that it has stopped, so it must grant nothing.
+     */
+    boolean mayBeTakenForStopped();
+
     void queryAgain();
 
     /** Sends {@link #createReport} to the registry. */
@@ -115,8 +121,7 @@ final class DelegateSession {
     roundsByRequestId.put(requestId, round);
     NodeMessage.DelegateQuery query = createQuery(requestId);
     sendToDelegates(query);
-    RegistryMessage.DelegateGrant own =
-        term.hasMember(self) ? delegate.tryGrant(query, self) : null;
+    RegistryMessage.DelegateGrant own = term.hasMember(self) ? tryGrant(query) : null;
     if (own == null) {
       round.addClockReading(loop.getWallTimeMicros(), loop.getNanoTime(), 0);
     } else {
@@ -137,7 +142,7 @@ final class DelegateSession {
     } else if (message instanceof NodeMessage.DelegateQuery query
         && query.clusterId().equals(owner.getClusterId())
         && connection.isWritable()) {
-      RegistryMessage.DelegateGrant grant = delegate.tryGrant(query, owner.getSelf());
+      RegistryMessage.DelegateGrant grant = tryGrant(query);
       if (grant != null) {
         connection.send(MessageCodec.encodeFrame(grant));
       }
@@ -148,6 +153,10 @@ final class DelegateSession {
         connections.send(query.process(), createQuery(0));
       }
     }
+  }
+
+  private RegistryMessage.@Nullable DelegateGrant tryGrant(NodeMessage.DelegateQuery query) {
+    return owner.mayBeTakenForStopped() ? null : delegate.tryGrant(query, owner.getSelf());
   }
 
   private NodeMessage.DelegateQuery createQuery(long requestId) {

@@ -388,11 +388,8 @@ public final class RegistrySession implements NodeSession {
     long nowNanos = loop.getNanoTime();
     long suspendedNanos = loop.getSuspendedNanos();
     nextQueryNanos = nowNanos + MIN_QUERY_INTERVAL_NANOS;
-    // An operator may have taken paused delegates for stopped ones, so they try the registry first.
-    boolean hasJustResumed =
-        nowNanos + suspendedNanos - resumedNanos < LeaseTimes.READER_LEASE_NANOS;
     // Only the registry gives a process its first image and cluster time.
-    if (image.epoch() > 0 && !hasJustResumed) {
+    if (image.epoch() > 0) {
       delegates.sendQuery(nextRequestId++, new SendTime(nowNanos + suspendedNanos, suspendedNanos));
     }
   }
@@ -587,6 +584,12 @@ public final class RegistrySession implements NodeSession {
       if (call != null) {
         call.callback.accept(result.reply());
       }
+    }
+
+    @Override
+    public boolean mayBeTakenForStopped() {
+      return loop.getLeaseNanoTime() - runningNanos > LeaseTimes.LEASE_NANOS
+          || resumedNanos - registryGrantNanos > 0;
     }
 
     @Override

@@ -17,15 +17,31 @@ import org.jspecify.annotations.Nullable;
  *     was never replaced has no record.
  * @param pending the change in progress, if any
  * @param results the last changes that ended, for their callers
+ * @param rollbackIds the last rollbacks, whose results outlast those of later loads. A rollback
+ *     that is repeated under its key looks its result up.
  */
 public record DataHistory(
     int lastNumber,
     List<Version> versions,
     @Nullable DataChange pending,
-    List<DataChangeReply> results) {
+    List<DataChangeReply> results,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> rollbackIds) {
   public static final DataHistory EMPTY = new DataHistory(0, List.of(), null, List.of());
 
   private static final int MAX_RESULT_COUNT = 16;
+
+  /** Earlier releases stored no {@code rollbackIds}. */
+  public DataHistory {
+    rollbackIds = rollbackIds == null ? List.of() : rollbackIds;
+  }
+
+  public DataHistory(
+      int lastNumber,
+      List<Version> versions,
+      @Nullable DataChange pending,
+      List<DataChangeReply> results) {
+    this(lastNumber, versions, pending, results, List.of());
+  }
 
   /**
    * One data version of one source generation.
@@ -71,24 +87,36 @@ public record DataHistory(
     all.removeIf(old -> old.sourceId() == version.sourceId() && old.number() == version.number());
     all.add(version);
     return new DataHistory(
-        Math.max(lastNumber, version.number()), List.copyOf(all), pending, results);
+        Math.max(lastNumber, version.number()), List.copyOf(all), pending, results, rollbackIds);
   }
 
   public DataHistory withoutVersions(Predicate<Version> isRemoved) {
     return new DataHistory(
-        lastNumber, versions.stream().filter(isRemoved.negate()).toList(), pending, results);
+        lastNumber,
+        versions.stream().filter(isRemoved.negate()).toList(),
+        pending,
+        results,
+        rollbackIds);
   }
 
   public DataHistory withPending(DataChange change) {
-    return new DataHistory(lastNumber, versions, change, results);
+    return new DataHistory(lastNumber, versions, change, results, rollbackIds);
   }
 
   /** Ends the pending change. */
   public DataHistory withResult(DataChangeReply result) {
-    return new DataHistory(
-        lastNumber,
-        versions,
-        null,
-        Stream.concat(Stream.of(result), results.stream()).limit(MAX_RESULT_COUNT).toList());
+    List<Integer> ids =
+        pending == null || pending.load() != null
+            ? rollbackIds
+            : Stream.concat(Stream.of(result.changeId()), rollbackIds.stream())
+                .limit(MAX_RESULT_COUNT)
+                .toList();
+    List<DataChangeReply> kept = new ArrayList<>(List.of(result));
+    for (DataChangeReply earlier : results) {
+      if (kept.size() < MAX_RESULT_COUNT || ids.contains(earlier.changeId())) {
+        kept.add(earlier);
+      }
+    }
+    return new DataHistory(lastNumber, versions, null, List.copyOf(kept), ids);
   }
 }
