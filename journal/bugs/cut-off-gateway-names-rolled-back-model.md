@@ -2,7 +2,7 @@
 
 **Found by** an independent test of rollouts under partitions.
 
-**How it showed.** `get_active_model()` returned the revoked manifest for as long as the gateway was cut off. Once the scenario polled the model, simulator seed 86 showed the same for the Java client.
+**How it showed.** `get_active_model()` returned the revoked manifest for as long as the gateway was cut off. Once the scenario polled the model, 4 of 400 simulator seeds showed the same for the Java client.
 
 **Cause.** The answer was the last route state that the client had heard. No lease stood behind it.
 
