@@ -31,6 +31,10 @@ class MachineSuspensionTest extends SourceClusterFixture {
 
   @Test
   void resumedStoreDoesNotServeAnOverwrittenRow() {
+    assertResumedStoreRefusesItsOldRow();
+  }
+
+  private void assertResumedStoreRefusesItsOldRow() {
     SimulatedHost store = getStore(1).getHost();
     cutLink(readerHost, getStore(2).getHost());
     cutLink(readerHost, getStore(3).getHost());
@@ -53,7 +57,7 @@ class MachineSuspensionTest extends SourceClusterFixture {
         TimeUnit.MILLISECONDS.toNanos(SUSPENSION_MILLIS / 2),
         () -> store.setWallStepMicros(-TimeUnit.MILLISECONDS.toMicros(SUSPENSION_MILLIS)));
 
-    resumedStoreDoesNotServeAnOverwrittenRow();
+    assertResumedStoreRefusesItsOldRow();
   }
 
   @Test
