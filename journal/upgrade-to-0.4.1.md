@@ -4,7 +4,7 @@
 
 | Option | Verdict |
 |---|---|
-| Roll, and omit the new fields until `cluster upgrade` | Rejected by reasoning; it was not built. A Kafka record without a value gets a new flag in its row. A replay must write equal bytes, so that flag cannot depend on the cluster version, and a store node of 0.4.0 does not know it. The fixes of the lease delegates would also have to run beside the old protocol, and no rule may branch by version. |
+| Roll, and omit the new fields until `cluster upgrade` | Rejected by reasoning; it was not built. A row of a Debezium snapshot gets a new flag, and a record after a truncation another tie value. A replay must write equal bytes, so neither can depend on the cluster version, and a store node of 0.4.0 does not know that flag. The fixes of the lease delegates would also have to run beside the old protocol, and no rule may branch by version. |
 | **Stop the cluster once** | Chosen. Nodes speak only wire version 4, so each release refuses the other's nodes and names both versions. |
 
 Ports for clients also accept version 3, so programs of 0.4.0 keep working. Clients ignore unknown fields of replies, but not unknown enum values: an independent test found that one new state of a watch broke `status` for them.

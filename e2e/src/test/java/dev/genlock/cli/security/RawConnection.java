@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
 
 /** A connection to a store node that sends frames which the client library would not. */
 final class RawConnection implements AutoCloseable {
-  private static final byte[] PREAMBLE = {'G', 'N', 'L', 'K', 3, 0, 0, 0, 3, 0, 0, 0};
+  private static final byte[] PREAMBLE = {'G', 'N', 'L', 'K', 4, 0, 0, 0, 3, 0, 0, 0};
 
   private final Socket tcp;
   private final Socket tls;

@@ -15,7 +15,7 @@ import dev.genlock.registry.catalog.state.PackedValue;
 import dev.genlock.registry.catalog.state.RetryRecords;
 import dev.genlock.registry.catalog.tables.CatalogSnapshot;
 import dev.genlock.registry.migration.BackupMigration;
-import dev.genlock.registry.migration.CatalogUpgrade;
+import dev.genlock.registry.upgrade.CatalogUpgrade;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package dev.genlock.registry.migration;
+package dev.genlock.registry.upgrade;
 
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * Runs every {@link UpgradeStep}: in the first transaction that a leader of this release commits,
  * and whenever an earlier release's backup is decoded. The state of release 0.3.0 or earlier has
- * passed {@link CatalogConversion} by then.
+ * passed {@code CatalogConversion} by then.
  */
 public final class CatalogUpgrade {
   private CatalogUpgrade() {}

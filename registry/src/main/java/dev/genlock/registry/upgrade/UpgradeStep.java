@@ -1,4 +1,4 @@
-package dev.genlock.registry.migration;
+package dev.genlock.registry.upgrade;
 
 import dev.genlock.registry.catalog.state.CatalogEditor;
 
