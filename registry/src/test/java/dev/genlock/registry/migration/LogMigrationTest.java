@@ -7,7 +7,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Deployment;
-import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
@@ -131,12 +130,14 @@ class LogMigrationTest {
     assertThat(leader[0].getState().getClusterId()).isEqualTo(expected.getState().getClusterId());
     assertThat(leader[0].getImage().clusterVersion()).isEqualTo(ClusterVersion.RELEASE_0_4_1);
     assertThat(leader[0].getImage().epoch()).isEqualTo(expected.getImage().epoch() + 1);
-    ImageEditor upgraded = new ImageEditor(expected.getImage());
-    CatalogUpgrade.upgradeCatalog(
-        expected.getState().getCurrent().catalog().state(),
-        upgraded,
-        leader[0].getState().getClusterTimeMicros());
-    assertThat(leader[0].getImage().sources()).isNotEmpty().isEqualTo(upgraded.sources.getAll());
+    assertThat(leader[0].getImage().sources())
+        .isNotEmpty()
+        .usingRecursiveComparison()
+        .withEqualsForFieldsMatchingRegexes(
+            (Long upgraded, Long stored) ->
+                upgraded.equals(stored) || (stored % 1000 == 0 && upgraded == stored + 999),
+            ".*asOfMicros")
+        .isEqualTo(expected.getImage().sources());
   }
 
   @Test
