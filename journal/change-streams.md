@@ -58,7 +58,7 @@ Events of 19 kinds of large column were captured under both replica identities a
 |---|---|
 | An unchanged large value arrives as a placeholder, except for some arrays, `bit varying` and `numeric`, which are null. The schemas of `text[]` and `inet[]` are equal. | Every null array and bit string is suspect. A null `numeric` is not: it would need over 4,000 digits, and real nulls are common. |
 | The same happens in the creation that follows a change of the primary key. | Its header `__debezium.oldkey` makes it suspect too. |
-| An old row of the default identity has 0, `""`, 1970 or the default in other columns, and null in the nullable ones without a default. | A value in such a column proves `REPLICA IDENTITY FULL`. Requiring the old value of the array itself would have stopped at every null that stays null. |
+| An old row of the default identity has 0, `""`, 1970 or the default in other columns, and null in the nullable ones without a default. | A value in such a column proves `REPLICA IDENTITY FULL`. Requiring the old value of the array itself would have stopped at every null that stays null. An independent test stopped a table whose only nullable column is the array (`null-array-stops-full-identity-table`), so an update's old row also proves it if no changed column could have been left out. |
 | `source.snapshot` is null in a streamed change, and its schema has the default `"false"`. It arrives as null only under `replace.null.with.default=false`. | That null proves the setting. Snapshot rows cannot, so the node stops at a default there and names an option. |
 | Under `binary.handling.mode=hex` the schema says `string`. | Text that could be hexadecimal stops the node. |
 

@@ -29,6 +29,8 @@ final class SubstitutionCheck {
 
   static final int STATE_MASK = FULL_IDENTITY | KEEPS_NULLS;
 
+  private static final Pattern FILLER_TEXT =
+      Pattern.compile("|\\{}|[0.:]+Z?|1970-01-01(T00:00:00[0.]*)?Z?");
   private static final Pattern HEXADECIMAL = Pattern.compile("[0-9a-f]+");
 
   private final SourceDefinition source;
@@ -107,7 +109,7 @@ final class SubstitutionCheck {
   }
 
   private void observeEvent(ChangeEvent change, Map<String, @Nullable Object> fields) {
-    if (provesFullIdentity(change)) {
+    if (provesFullIdentity(change) || hasOnlyRealOldValues(change, fields)) {
       state |= FULL_IDENTITY;
     } else if (change.oldRow() == null
         && (change.operation() == Operation.UPDATE || change.operation() == Operation.UNKNOWN)) {
@@ -120,6 +122,44 @@ final class SubstitutionCheck {
                     field.getValue() == null && hasDefault(change.columns().get(field.getKey())))) {
       state |= KEEPS_NULLS;
     }
+  }
+
+  /**
+   * Returns whether an update's old row has a value besides the key, and no changed column in which
+   * it could have been left out. Another identity would have to hold all columns that have a value.
+   */
+  private boolean hasOnlyRealOldValues(ChangeEvent change, Map<String, @Nullable Object> fields) {
+    if (change.operation() != Operation.UPDATE || change.oldRow() == null) {
+      return false;
+    }
+    boolean hasValue = false;
+    for (Map.Entry<String, @Nullable Object> field : change.oldRow().entrySet()) {
+      String name = field.getKey();
+      ColumnSchema schema = change.columns().get(name);
+      if (isFiller(field.getValue())
+          || (schema != null && Objects.deepEquals(field.getValue(), schema.defaultValue()))) {
+        if (!Objects.deepEquals(field.getValue(), fields.get(name))) {
+          return false;
+        }
+      } else {
+        hasValue |= source.entities().stream().noneMatch(entity -> entity.key().equals(name));
+      }
+    }
+    return hasValue;
+  }
+
+  /**
+   * Returns whether Debezium sends {@code value} in an old row for a column that was not logged.
+   */
+  private static boolean isFiller(@Nullable Object value) {
+    return switch (value) {
+      case null -> true;
+      case Number number -> number.doubleValue() == 0;
+      case Boolean flag -> !flag;
+      case byte[] bytes -> bytes.length == 0;
+      case List<?> elements -> elements.isEmpty();
+      default -> FILLER_TEXT.matcher(value.toString()).matches();
+    };
   }
 
   /**

@@ -271,6 +271,18 @@ class ChangeStreamTest {
         .hasMessageContaining("REPLICA IDENTITY FULL");
   }
 
+  /** The table's only nullable column is the array. An index identity leaves the time at 1970. */
+  @Test
+  void nullArrayThatStaysNullIsRealIfTheOldRowHasAllOtherValues() {
+    valueType = ValueType.LIST_STRING;
+    String oldRow = "{" + ROW_FIELDS + "null}";
+    String indexRow = oldRow.replace("00:00:01.", "00:00:00.");
+
+    assertThat(decodeRecord(KEY, formatEvent("'type':'array'", "u", oldRow, "null")).isDelete())
+        .isFalse();
+    assertStops(KEY, formatEvent("'type':'array'", "u", indexRow, "null"), "REPLICA IDENTITY FULL");
+  }
+
   @Test
   void nullBytesAreRealIfTheSchemaShowsNoBitString() {
     valueType = ValueType.BYTES;
