@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param tieOrder that of the rows that were written last
  * @param decoderState see {@link RecordDecoder#getState}
  * @param decodingOptions see {@link IngestSettings#describeDecodingOptions}; null in release 0.4.0
+ * @param rejectedRecords see {@link RejectedRecords}; null in release 0.4.0
  */
 record KafkaResumeState(
     String topicId,
@@ -28,7 +29,8 @@ record KafkaResumeState(
     @Nullable Long startFromMicros,
     TieOrder tieOrder,
     int decoderState,
-    @Nullable String decodingOptions) {
+    @Nullable String decodingOptions,
+    @Nullable List<StopOverrides.RecordId> rejectedRecords) {
   private static final byte FORMAT = 1;
 
   /**
@@ -42,7 +44,6 @@ record KafkaResumeState(
    * @param maxTimestampMillis the greatest timestamp of the records that it orders; see {@link
    *     DecodedRow#isOrderedByTimestamp}
    * @param maxRecordMillis the greatest timestamp of all written records, or 0 if it is unknown
-   * @param firstRejectedOffset null if no record was rejected under the present decoding options
    * @param truncation null unless a writer has noticed one
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -56,7 +57,6 @@ record KafkaResumeState(
       long maxTimestampMillis,
       @Nullable RejectionCounts rejections,
       long maxRecordMillis,
-      @Nullable Long firstRejectedOffset,
       @Nullable LogTruncation truncation) {
     /** A skipped record without a value may have any timestamp up to {@code nowMicros}. */
     static Partition createFirst(
@@ -71,7 +71,6 @@ record KafkaResumeState(
           startOffset == 0 ? Long.MIN_VALUE : nowMicros / 1000,
           null,
           0,
-          null,
           null);
     }
   }

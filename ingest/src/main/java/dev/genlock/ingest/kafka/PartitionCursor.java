@@ -29,7 +29,6 @@ final class PartitionCursor {
   private long maxTimestampMillis;
   private @Nullable RejectionCounts rejections;
   private long maxRecordMillis;
-  private @Nullable Long firstRejectedOffset;
   private @Nullable LogTruncation truncation;
   private boolean needsSeek = true;
   private boolean isTruncated;
@@ -45,7 +44,6 @@ final class PartitionCursor {
     maxTimestampMillis = state.maxTimestampMillis();
     rejections = state.rejections();
     maxRecordMillis = state.maxRecordMillis();
-    firstRejectedOffset = state.firstRejectedOffset();
     truncation = state.truncation();
   }
 
@@ -60,7 +58,6 @@ final class PartitionCursor {
         maxTimestampMillis,
         rejections,
         maxRecordMillis,
-        firstRejectedOffset,
         truncation);
   }
 
@@ -84,20 +81,7 @@ final class PartitionCursor {
 
   /** Returns to the end of the log at the time of the watermark, as far as the log allows. */
   void rewindToWatermark(LogRange range) {
-    rewindTo(watermarkOffset, range);
-  }
-
-  /** Returns to the first rejected record, if any, as far as the log allows. */
-  void rewindToRejections(LogRange range) {
-    if (firstRejectedOffset != null) {
-      rewindTo(firstRejectedOffset, range);
-      firstRejectedOffset = null;
-      rejections = null;
-    }
-  }
-
-  private void rewindTo(long offset, LogRange range) {
-    nextOffset = Math.min(nextOffset, Math.max(offset, range.startOffset()));
+    nextOffset = Math.min(nextOffset, Math.max(watermarkOffset, range.startOffset()));
     maxRecordMillis = 0;
     needsSeek = true;
   }
@@ -153,8 +137,6 @@ final class PartitionCursor {
 
   /** Returns whether the rejections, with the one at {@code offset}, exceed their limit. */
   boolean addRejection(long offset, long timestampMillis) {
-    firstRejectedOffset =
-        firstRejectedOffset == null ? offset : Math.min(firstRejectedOffset, offset);
     rejections = RejectionCounts.addRejection(rejections, offset, timestampMillis);
     return rejections.exceedsLimit();
   }
@@ -170,6 +152,10 @@ final class PartitionCursor {
   void markRefused(long offset, boolean isKnownTruncation) {
     refusedOffset = offset;
     isTruncated |= isKnownTruncation;
+    needsSeek = true;
+  }
+
+  void requestSeek() {
     needsSeek = true;
   }
 

@@ -30,6 +30,7 @@ final class RecordProcessor {
   private final BlockPipeline pipeline;
   private final IntervalTracker interval;
   private final List<PartitionCursor> cursors;
+  private final RejectedRecords rejectedRecords;
   private final DeferredKeyTracker deferredKeys = new DeferredKeyTracker();
   private long consecutiveRejectionCount;
 
@@ -38,7 +39,9 @@ final class RecordProcessor {
       RecordPositioner positioner,
       BlockPipeline pipeline,
       IntervalTracker interval,
-      List<PartitionCursor> cursors) {
+      List<PartitionCursor> cursors,
+      RejectedRecords rejectedRecords) {
+    this.rejectedRecords = rejectedRecords;
     this.cursors = cursors;
     this.context = context;
     this.positioner = positioner;
@@ -52,7 +55,10 @@ final class RecordProcessor {
     return consecutiveRejectionCount > 0;
   }
 
-  /** Takes the next record of {@code cursor}'s partition, or throws {@link RecordStopException}. */
+  /**
+   * Takes the next record of {@code cursor}'s partition, or an earlier one that was rejected.
+   * Throws {@link RecordStopException}.
+   */
   void processRecord(PreparedRecord prepared, PartitionCursor cursor) {
     ConsumerRecord<byte[], byte[]> record = prepared.record();
     Set<StopOverrides.RecordId> skippedRecords = settings.overrides().skippedRecords();
@@ -62,6 +68,7 @@ final class RecordProcessor {
       interval.recordLoss(record.partition(), "--skip-offset names offset " + record.offset());
       return;
     }
+    boolean isRetry = record.offset() < cursor.getNextOffset();
     DecodedRow row;
     byte[] bytes;
     try {
@@ -75,11 +82,13 @@ final class RecordProcessor {
           RecordStopException.addSkipHint(
               String.valueOf(error.getMessage()), record.partition(), record.offset());
       throw createStop(record, problem, Progress.UP_TO_RECORD);
-    } catch (MissingColumnException error) {
-      handleMissingColumn(record, cursor, error);
-      return;
     } catch (GenlockException error) {
-      rejectRecord(record, cursor, error);
+      // A retried record was counted when it was first rejected.
+      if (!isRetry && error instanceof MissingColumnException missing) {
+        handleMissingColumn(record, cursor, missing);
+      } else if (!isRetry) {
+        rejectRecord(record, cursor, error);
+      }
       return;
     }
     if (positioner.needsFixedPartitions()
@@ -100,6 +109,9 @@ final class RecordProcessor {
               .formatted(record.offset()));
     }
     consecutiveRejectionCount = 0;
+    if (isRetry) {
+      rejectedRecords.removeRecord(record.partition(), record.offset());
+    }
     if (row.orderMicros() != null && deferredKeys.observeChange(row)) {
       interval.recordLoss(
           record.partition(),
@@ -192,6 +204,7 @@ final class RecordProcessor {
         RecordStopException.formatPosition(record.topic(), record.partition(), record.offset());
     LOG.warn("Rejected the record at {}: {}", position, reason);
     context.metrics().rejectedRecords().increment();
+    rejectedRecords.addRecord(record.partition(), record.offset());
     context
         .sink()
         .recordRejection(

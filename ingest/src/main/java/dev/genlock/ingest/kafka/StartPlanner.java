@@ -128,7 +128,14 @@ record StartPlanner(IngestContext context) {
   private KafkaResumeState createState(
       String topicId, List<Partition> partitions, Interval interval) {
     return new KafkaResumeState(
-        topicId, partitions, interval, getStartFromMicros(), context.sink().getTieOrder(), 0, null);
+        topicId,
+        partitions,
+        interval,
+        getStartFromMicros(),
+        context.sink().getTieOrder(),
+        0,
+        null,
+        null);
   }
 
   private @Nullable Long getStartFromMicros() {

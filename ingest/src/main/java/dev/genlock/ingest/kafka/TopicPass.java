@@ -32,6 +32,7 @@ final class TopicPass {
   private final @Nullable String earlierViolation;
   private final List<PartitionCursor> cursors = new ArrayList<>();
   private final IntervalTracker interval;
+  private final RejectedRecords rejectedRecords;
   private final BlockPipeline pipeline;
   private final RecordProcessor processor;
   private Topic topic;
@@ -46,6 +47,13 @@ final class TopicPass {
     List<Partition> saved = state.topicId().equals(topic.id()) ? state.partitions() : List.of();
     createCursors(saved, state);
     checkOtherWriters();
+    rejectedRecords =
+        new RejectedRecords(
+            saved.isEmpty() || state.rejectedRecords() == null
+                ? List.of()
+                : state.rejectedRecords(),
+            state.decodingOptions(),
+            context.settings().describeDecodingOptions());
     Instant completeSince = context.settings().completeSince();
     interval =
         new IntervalTracker(
@@ -64,7 +72,8 @@ final class TopicPass {
     EarlierOrders earlierOrders =
         new EarlierOrders(context, tieOrder, topic, cursors, state.interval().firstStartMicros());
     pipeline = new BlockPipeline(context, new OrderCheck(context, tieOrder, earlierOrders));
-    processor = new RecordProcessor(context, positioner, pipeline, interval, cursors);
+    processor =
+        new RecordProcessor(context, positioner, pipeline, interval, cursors, rejectedRecords);
   }
 
   private void createCursors(List<Partition> saved, KafkaResumeState state) {
@@ -78,9 +87,6 @@ final class TopicPass {
       if (state.tieOrder() == TieOrder.OFFSET && tieOrder == TieOrder.TIMESTAMP) {
         // A saved record from after the watermark may be newer than an unread one of its key.
         cursor.rewindToWatermark(range);
-      }
-      if (!context.settings().describeDecodingOptions().equals(state.decodingOptions())) {
-        cursor.rewindToRejections(range);
       }
       LogTruncation truncation =
           context
@@ -201,8 +207,11 @@ final class TopicPass {
       if (lossCause != null) {
         interval.recordLoss(partition, lossCause);
       }
+      rejectedRecords.markTriedBefore(partition, range.startOffset());
       if (cursor.needsSeek()) {
-        records.seek(partition, cursor.beginSeek(range));
+        records.seek(
+            partition,
+            Math.min(cursor.beginSeek(range), rejectedRecords.getFirstUntriedOffset(partition)));
       }
     }
     if (topic.isConfirmed()) {
@@ -263,7 +272,7 @@ final class TopicPass {
         processor.processRecord(prepared, cursor);
         cursor.advancePastRecord(record.offset(), leaderEpoch);
       } else if (cursor.checkRereadRecord(leaderEpoch, record.timestamp())) {
-        processor.observeSavedRecord(prepared);
+        rereadRecord(prepared, cursor);
       } else {
         return false;
       }
@@ -271,7 +280,23 @@ final class TopicPass {
     return true;
   }
 
+  /** Takes a record before the position of {@code cursor}. */
+  private void rereadRecord(PreparedRecord prepared, PartitionCursor cursor) {
+    int partition = prepared.record().partition();
+    long offset = prepared.record().offset();
+    rejectedRecords.markTriedBefore(partition, offset);
+    if (rejectedRecords.getFirstUntriedOffset(partition) != offset) {
+      processor.observeSavedRecord(prepared);
+      return;
+    }
+    processor.processRecord(prepared, cursor);
+    rejectedRecords.markTriedBefore(partition, offset + 1);
+    // The next one may be far ahead.
+    cursor.requestSeek();
+  }
+
   private void skipTo(int partition, long offset) {
+    rejectedRecords.markTriedBefore(partition, offset);
     PartitionCursor cursor = cursors.get(partition);
     if (offset > cursor.getNextOffset() && !cursor.isTruncated()) {
       if (topic.deleteRetention() != null) {
@@ -301,6 +326,7 @@ final class TopicPass {
         startFromMicros,
         tieOrder,
         context.decoder().getState(),
-        context.settings().describeDecodingOptions());
+        rejectedRecords.getTriedOptions(),
+        rejectedRecords.listRecords());
   }
 }

@@ -657,7 +657,7 @@ class RecordOrderTest extends IngestFixture {
     byte[] stored = MessageCodec.encode(Arrays.asList(7, 0, 5, 6, 2, true, 9, null));
 
     assertThat(MessageCodec.decode(stored, KafkaResumeState.Partition.class))
-        .isEqualTo(new KafkaResumeState.Partition(7, 0, 5, 6, 2, true, 9, null, 0, null, null));
+        .isEqualTo(new KafkaResumeState.Partition(7, 0, 5, 6, 2, true, 9, null, 0, null));
   }
 
   /** A supervisor restarts the node, which must stop again. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the period for which a node states that every record is saved. */
@@ -147,6 +148,28 @@ class StatedIntervalTest extends IngestFixture {
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(2);
+    assertComplete();
+  }
+
+  /** The saved records would be undecodable under the new unit, or have another time. */
+  @ParameterizedTest
+  @EnumSource(names = {"S", "US"})
+  void savedRecordsAreNotReadAgainAfterAnOldRejection(EpochUnit newUnit) {
+    epochUnit = EpochUnit.MS;
+    String row = "{\"id\": \"%s\", \"time\": %d, \"value\": 2, \"added\": 0}";
+    topic.append(0, START_MILLIS, "invalid", "{");
+    for (int index = 0; index < 1500; index++) {
+      topic.append(0, START_MILLIS, "k" + index, row.formatted("k" + index, START_MILLIS));
+    }
+    runNode();
+
+    epochUnit = newUnit;
+    sendRow("a", START_MICROS, 1);
+    runNode();
+
+    assertThat(generation.readValue("a")).isEqualTo(1);
+    assertThat(metrics.savedRows().count()).isEqualTo(1501);
+    assertThat(metrics.rejectedRecords().count()).isEqualTo(1);
     assertComplete();
   }
 
@@ -313,13 +336,14 @@ class StatedIntervalTest extends IngestFixture {
                     large,
                     new RejectionCounts(large, large, large, large),
                     large,
-                    large,
                     new LogTruncation(large, Integer.MAX_VALUE))),
             new KafkaResumeState.Interval(large, large, large, null, large),
             large,
             TieOrder.OFFSET,
             0,
-            createSettings("kafka").describeDecodingOptions());
+            createSettings("kafka").describeDecodingOptions(),
+            Collections.nCopies(
+                RejectedRecords.MAX_COUNT, new StopOverrides.RecordId(4095, large)));
 
     assertThat(state.encode().length).isLessThan(512 << 10);
     assertThat(KafkaResumeState.decode(state.encode())).isEqualTo(state);
