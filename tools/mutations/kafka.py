@@ -90,7 +90,11 @@ MUTATIONS = [
         "ChangeStreamTest",
     ),
     create_mutation(
-        "unlogged-array", "SubstitutionCheck", "-> true;", "-> false;", "ChangeStreamTest"
+        "unlogged-array",
+        "SubstitutionCheck",
+        "UNKNOWN -> true;",
+        "UNKNOWN -> false;",
+        "ChangeStreamTest",
     ),
     create_mutation(
         "second-snapshot", "RecordProcessor", "record.offset() > 0", "false", "RecordOrderTest"

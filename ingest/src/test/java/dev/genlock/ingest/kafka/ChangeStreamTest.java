@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records have the forms that Debezium 3.7 sent for a PostgreSQL table. */
 class ChangeStreamTest {
@@ -290,6 +291,16 @@ class ChangeStreamTest {
     assertThat(decodeRecord(KEY, formatEvent("'type':'bytes'", "u", "null", "null")).isDelete())
         .isFalse();
     assertStops(KEY, "{" + ROW_FIELDS + "null}", "REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "change-stream-settings-go-unnoticed",
+      withExceptions = AssertionError.class)
+  void hexadecimalBytesWithoutASchemaStopTheNode() {
+    valueType = ValueType.BYTES;
+
+    assertStops(KEY, "{" + ROW_FIELDS + "'c4ca'}", "binary.handling.mode");
   }
 
   @Test

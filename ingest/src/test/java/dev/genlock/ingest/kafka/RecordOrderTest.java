@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests which record of a key wins, and that each stop repeats until its remedy is applied. */
 class RecordOrderTest extends IngestFixture {
@@ -527,6 +528,20 @@ class RecordOrderTest extends IngestFixture {
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
+  }
+
+  /** The row with 2 is sent last, but is read before the delete, and loses to the row with 1. */
+  @Test
+  @ExpectedToFail(value = "concurrent-delete-is-not-checked", withExceptions = AssertionError.class)
+  void deleteStopsTheNodeAlsoIfAnEarlierRowHidesTheOneThatFollowsIt() {
+    generation.setTieOrder(TieOrder.TIMESTAMP);
+    topic.growTo(2);
+    topic.append(1, MILLIS - 5, "a", formatRow("a", MICROS - 5000, 1));
+    topic.append(1, MILLIS + 5, "a", formatRow("a", MICROS - 9000, 2));
+    runNode();
+    sendDelete("a", MILLIS);
+
+    assertStops("--accept-rows-older-than-delete");
   }
 
   @Test
