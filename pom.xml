@@ -6,7 +6,7 @@
 
   <groupId>dev.genlock</groupId>
   <artifactId>genlock-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
 
   <description>An online feature store that serves each model only the feature generations it was trained on.</description>

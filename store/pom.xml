@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.genlock</groupId>
     <artifactId>genlock-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
 
   <artifactId>genlock-store</artifactId>
