@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 1 serves the newest data version, and shard 2 still serves version 1, as of time 20. */
 class RowSpoolTest {
@@ -41,6 +42,14 @@ class RowSpoolTest {
   @Test
   void incompleteShardThatMissedALoadKeepsItsRows() throws IOException {
     assertThat(listSavedEventTimes(2, 30, List.of(1, 2))).containsExactlyInAnyOrder(5L, 15L, 40L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lossy-salvage-serves-deleted-keys",
+      withExceptions = AssertionError.class)
+  void incompleteShardOmitsAKeyThatTheMissedLoadDeleted() throws IOException {
+    assertThat(listSavedEventTimes(2, 30, List.of(1, 2))).doesNotContain(15L);
   }
 
   @Test

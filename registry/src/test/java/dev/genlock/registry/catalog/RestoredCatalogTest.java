@@ -21,7 +21,9 @@ import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -66,6 +68,46 @@ class RestoredCatalogTest extends RestoreFixture {
 
     assertThat(later.apply(formatSource(SETTINGS, "b")).sources().getFirst().generation())
         .isNotEqualTo(firstNumber);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restores-reissue-numbers", withExceptions = AssertionError.class)
+  void laterRestoreIssuesNoNumberOfABurstOfApplies() {
+    byte[] catalog = exportCatalog(this);
+    restoreCatalog(target, catalog);
+    List<Integer> numbers =
+        Stream.of("a", "b", "c", "d", "e", "f")
+            .map(
+                column ->
+                    target.apply(formatSource(SETTINGS, column)).sources().getFirst().generation())
+            .toList();
+    CatalogFixture later = createCluster();
+    later.advanceTime(Duration.ofSeconds(2));
+    restoreCatalog(later, catalog);
+
+    assertThat(later.apply(formatSource(SETTINGS, "g")).sources().getFirst().generation())
+        .isNotIn(numbers);
+  }
+
+  @Test
+  @ExpectedToFail(value = "outdated-retention-drops-rows", withExceptions = AssertionError.class)
+  void restoredRowsWaitForTheApplyOfALongerRetention() {
+    apply(formatSource(SETTINGS + ", retention: 1h, revision: second"));
+    long backupMicros = host.getClusterTimeMicros();
+    restoreCatalog(target, exportCatalog(this));
+    target.advanceTime(HOUR.multipliedBy(2));
+
+    int number =
+        target
+            .apply(formatSource(SETTINGS + ", retention: 30d, revision: second"))
+            .sources()
+            .getFirst()
+            .generation();
+
+    assertThat(
+            target.findSource(number).getRetentionFloorMicros(target.host.getClusterTimeMicros()))
+        .isLessThan(backupMicros);
+    assertThat(target.findSource(number).expiredBeforeMicros()).isNull();
   }
 
   @Test
