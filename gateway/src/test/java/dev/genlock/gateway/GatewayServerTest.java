@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Each test uses one name of its own for its source, view and deployment. */
@@ -688,5 +690,12 @@ class GatewayServerTest {
       return new Reply(
           Integer.parseInt(reply.substring(9, 12)), reply.substring(reply.indexOf("\r\n\r\n")));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "request-id-cannot-be-looked-up", withExceptions = AssertionError.class)
+  void requestIdWithAControlCharacterCanBeQueried() {
+    String body = gateway.get("/v1/deployments/eta/log?request_id=a%7Fb").body();
+    assertFalse(body.contains("Invalid request path"), body);
   }
 }

@@ -6,6 +6,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times that a primary reports to the history node. */
 class ChangeTimeTest extends SourceClusterFixture {
@@ -35,5 +36,24 @@ class ChangeTimeTest extends SourceClusterFixture {
             .readChanges(
                 roster.keyspaceId(),
                 new ClientRequest.ReadChanges(roster.shardId(), afterIndex, 0, false)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "unobserved-stall-backdates-write", withExceptions = AssertionError.class)
+  void stalledWriteIsDatedAtItsCommitWithoutAPoll() {
+    maxLogLength = Integer.MAX_VALUE / 2;
+    startCluster(3);
+    Roster roster = cluster.getImage().rosters().values().iterator().next();
+    long committedIndex = readChanges(roster, -1).lastIndex();
+    cluster.storeServers.stream()
+        .filter(store -> !store.getHost().getName().equals(roster.primary()))
+        .forEach(store -> store.crash(false, 20_000_000_000L));
+    writeAllKeys();
+    runForMillis(10_000);
+    long stalledMicros = client.getClusterTimeMicros();
+    runForMillis(30_000);
+
+    assertThat(readChanges(roster, committedIndex).commits().getFirst().timeMicros())
+        .isGreaterThan(stalledMicros - 500_000);
   }
 }

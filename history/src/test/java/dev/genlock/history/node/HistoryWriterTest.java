@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryWriterTest {
   private static final String TABLE = "table";
@@ -125,6 +127,34 @@ class HistoryWriterTest {
   void aFencedWriterDoesNotWriteItsBuffer() throws IOException {
     HistoryWriter first = openWriter();
     openWriter();
+
+    assertThatThrownBy(() -> publishBlock(first, 1))
+        .isInstanceOf(HistoryWriter.FencedException.class);
+    assertThat(path.resolve("tables")).doesNotExist();
+  }
+
+  /** A process that crashed after the write would leave the file. */
+  @Test
+  @ExpectedToFail(
+      value = "replaced-history-node-keeps-erased-key",
+      withExceptions = AssertionError.class)
+  void aWriterThatIsFencedJustAfterItsCheckWritesNothing() throws IOException {
+    HistoryWriter first = openWriter();
+    FutureTask<HistoryWriter> takeover = new FutureTask<>(this::openWriter);
+    first.setFilter(
+        (_, _, blocks) ->
+            new AbstractList<>() {
+              @Override
+              public Block get(int index) {
+                takeover.run();
+                return blocks.get(index);
+              }
+
+              @Override
+              public int size() {
+                return blocks.size();
+              }
+            });
 
     assertThatThrownBy(() -> publishBlock(first, 1))
         .isInstanceOf(HistoryWriter.FencedException.class);

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.DefaultLocale;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrainingSetBuilderTest {
   private static final String DEFINITIONS =
@@ -173,6 +174,29 @@ class TrainingSetBuilderTest {
         .containsExactly(
             "(+15550100123, 1234567890123456789, 0.1, 1.0)", "(+15550100124, NaN, nan, -1.0)");
     assertThat(result.warnings()).singleElement().asString().contains("items", "thousands");
+  }
+
+  /** A store decides a tie between two pushes by their bytes, which keeps the first of these. */
+  @Test
+  @ExpectedToFail(value = "training-differs-from-serving", withExceptions = AssertionError.class)
+  void tieThatServingMayDecideOtherwiseIsReported() throws Exception {
+    history = "id,event_time,seconds\n1,2020-01-01 10:00,9\n1,2020-01-01 10:00,1\n";
+
+    assertThat(build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n").warnings())
+        .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "training-keeps-replaced-keys", withExceptions = AssertionError.class)
+  void keyThatALaterSnapshotLacksIsAbsentAlsoIfBothAreGivenAsRows() throws Exception {
+    historyPattern = "history*.csv";
+    history = "id,event_time,seconds\n1,2020-01-01 10:00,60\n2,2020-01-01 10:00,60\n";
+    Files.writeString(
+        directory.resolve("history2.csv"), "id,event_time,seconds\n2,2020-01-01 10:10,30\n");
+
+    build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n");
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(NULL, NOT_FOUND)");
   }
 
   @Test
