@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSourceTest extends DataVersionFixture {
   private static final String DEFINITIONS =
@@ -517,5 +518,36 @@ class EventSourceTest extends DataVersionFixture {
     assertCompleteSince(getNow().plus(MINUTE.multipliedBy(5)));
     call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "replayed"));
     assertCompleteSince(since);
+  }
+
+  @Test
+  @ExpectedToFail(value = "new-topic-hides-time-after-load", withExceptions = AssertionError.class)
+  void topicThatBeganLongAfterALoadLeavesTheTimeInBetweenIncomplete() {
+    Instant start = getNow();
+    loadEvents(start.minus(DAY.multipliedBy(7)), start.minus(DAY));
+    saveRow(1, start);
+    checkpoint("kafka", openWriter("kafka"), Instant.EPOCH, start);
+    assertCompleteSince(start);
+  }
+
+  @Test
+  @ExpectedToFail(value = "push-hides-overdue-load", withExceptions = AssertionError.class)
+  void repairPushDoesNotAdvanceTheWatermarkOfALoadedSource() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
+    Instant asOf = getNow().minus(DAY);
+    loadEvents(asOf.minus(DAY), asOf);
+    push(1);
+    advanceTime(MINUTE);
+    assertWatermark(asOf);
+  }
+
+  @Test
+  void pushDoesNotAdvanceTheWatermarkOfASourceThatDeclaresNoInput() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d\n    inputs: []"));
+    Instant asOf = getNow().minus(DAY);
+    loadEvents(asOf.minus(DAY), asOf);
+    push(1);
+    advanceTime(MINUTE);
+    assertWatermark(asOf);
   }
 }

@@ -17,7 +17,6 @@ import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.state.LogEntry;
 import dev.genlock.registry.testing.ManualLoop;
 import dev.genlock.registry.testing.StoreClock;
-import dev.genlock.registry.upgrade.CatalogUpgrade;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
