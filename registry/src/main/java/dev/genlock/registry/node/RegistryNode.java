@@ -44,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,7 +127,7 @@ public final class RegistryNode implements LogListener {
     referenceId = loop.getRandom().nextLong();
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
     peers.remove(settings.address());
-    clock = new ClusterClock(loop, this::countClockPeers);
+    clock = new ClusterClock(loop, this::describeClockMembers);
     clockExchange = new ClockExchange(loop, network, clock, peers);
     proposer = new Proposer(loop, log, clock);
     transactions =
@@ -364,13 +365,18 @@ public final class RegistryNode implements LogListener {
     return settings.registryAddresses().size() == 1 && isNamedLeader();
   }
 
-  /** The store nodes are unknown until a leader is named and the log is converted. */
-  private int countClockPeers() {
-    if (leaderAddress == null || migration != null) {
-      return Integer.MAX_VALUE;
-    }
-    long storeCount = getImage().nodes().values().stream().filter(NodeInfo::live).count();
-    return settings.registryAddresses().size() - 1 + (int) storeCount;
+  private ClusterClock.Members describeClockMembers() {
+    List<Address> storeAddresses =
+        getImage().nodes().values().stream()
+            .filter(NodeInfo::live)
+            .map(NodeInfo::peerAddress)
+            .toList();
+    return new ClusterClock.Members(
+        settings.registryAddresses().size(),
+        storeAddresses.size(),
+        Stream.concat(settings.registryAddresses().stream(), storeAddresses.stream())
+            .anyMatch(address -> !address.host().equals(settings.address().host())),
+        leaderAddress != null);
   }
 
   /**

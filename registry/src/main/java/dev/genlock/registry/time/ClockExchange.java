@@ -85,7 +85,8 @@ public final class ClockExchange {
     if (!clock.isKnown()) {
       LOG.warn(
           "Cluster time is unknown: it needs the clocks of three machines, or of two registry or"
-              + " store nodes that agree. Start a store node, or correct the clocks");
+              + " store nodes that agree. Start a store node, on a second machine if the cluster"
+              + " has one, or correct the clocks");
     } else if (clock.hasUnconfirmedStep()) {
       LOG.warn(
           "The wall clock has stepped {} s ahead, and no other machine confirms it, so this node"

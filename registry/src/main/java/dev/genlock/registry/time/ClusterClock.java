@@ -4,7 +4,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.time.ClockReadings.Reading;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Derives cluster time from wall clocks, one for each machine, and advances it on the local
@@ -29,11 +29,11 @@ public final class ClusterClock {
   /** A step of the only machine's clock counts once it has lasted for its size divided by this. */
   private static final int STEP_DURATION_DIVISOR = 10;
 
-  /** How long a start waits for the peers that may be on a second machine. */
+  /** The least time for which a start waits for the peers that may be on a second machine. */
   private static final long PEER_TIMEOUT_MICROS = 2_000_000;
 
   private final EventLoop loop;
-  private final IntSupplier countPeers;
+  private final Supplier<Members> getMembers;
   private final long startNanos;
   private final ClockReadings registryReadings = new ClockReadings();
   private final ClockReadings storeReadings = new ClockReadings();
@@ -41,7 +41,6 @@ public final class ClusterClock {
   private long offsetMicros = UNKNOWN;
   private long minimumTimeMicros = UNKNOWN;
   private long committedTimeMicros = UNKNOWN;
-  private long firstReadingMicros = UNKNOWN;
   private long adjustedMicros;
   private long suspendedNanos;
 
@@ -51,13 +50,26 @@ public final class ClusterClock {
   /** The monotonic time since which the only machine's clock has been ahead of cluster time. */
   private long stepStartMicros = UNKNOWN;
 
+  /** The monotonic time since which a start has waited only for a second machine. */
+  private long peerWaitStartMicros = UNKNOWN;
+
   /** The kernel's total of suspensions when cluster time last omitted none. */
   private long reportedSuspensionNanos;
 
-  /** {@code countPeers} returns the number of other registry and store nodes that may answer. */
-  public ClusterClock(EventLoop loop, IntSupplier countPeers) {
+  /**
+   * The nodes whose clocks may be read.
+   *
+   * @param registryCount the registry nodes, with this one
+   * @param storeCount the live store nodes
+   * @param hasOtherHost whether the address of any of them has another host than this node's
+   * @param hasLeader false while no leader is named, so that the log may not be applied
+   */
+  public record Members(
+      int registryCount, int storeCount, boolean hasOtherHost, boolean hasLeader) {}
+
+  public ClusterClock(EventLoop loop, Supplier<Members> getMembers) {
     this.loop = loop;
-    this.countPeers = countPeers;
+    this.getMembers = getMembers;
     this.startNanos = loop.getNanoTime();
     this.suspendedNanos = loop.getSuspendedNanos();
     this.reportedSuspensionNanos = loop.readReportedSuspensionNanos();
@@ -180,7 +192,6 @@ public final class ClusterClock {
         offsetMicros = Math.max(chosenOffset, offsetMicros - (nowMicros - adjustedMicros) / 2);
       }
     } else {
-      firstReadingMicros = firstReadingMicros == UNKNOWN ? nowMicros : firstReadingMicros;
       offsetMicros = chooseInitialOffset(machines, nowMicros);
       if (isKnown()) {
         offsetMicros = Math.max(minimumTimeMicros, nowMicros + offsetMicros) - nowMicros;
@@ -201,11 +212,38 @@ public final class ClusterClock {
   }
 
   private void updateStep(long stepMicros, long nowMicros) {
-    long startMicros = hasUnconfirmedStep() ? stepStartMicros : nowMicros;
-    boolean isConfirmed =
-        stepMicros <= AGREEMENT_MICROS
-            || nowMicros - startMicros >= stepMicros / STEP_DURATION_DIVISOR;
-    stepStartMicros = isConfirmed ? UNKNOWN : startMicros;
+    if (stepMicros <= AGREEMENT_MICROS) {
+      stepStartMicros = UNKNOWN;
+    } else if (!hasUnconfirmedStep() || !hasRegistryMajority(getMembers.get())) {
+      stepStartMicros = nowMicros;
+    } else if (nowMicros - stepStartMicros >= stepMicros / STEP_DURATION_DIVISOR) {
+      stepStartMicros = UNKNOWN;
+    }
+  }
+
+  /** Without a majority nothing commits, so a machine's clock need not be trusted alone. */
+  private boolean hasRegistryMajority(Members members) {
+    return 2 * (registryReadings.getReadings().size() + 1) > members.registryCount;
+  }
+
+  /**
+   * Returns whether a start may take the time from the {@code offsets} of one machine. If a silent
+   * node may be on another, the time since the last commit counts as a step.
+   */
+  private boolean mayStartAlone(List<Long> offsets, long nowMicros) {
+    Members members = getMembers.get();
+    if (!members.hasLeader || !hasRegistryMajority(members)) {
+      peerWaitStartMicros = UNKNOWN;
+      return false;
+    }
+    peerWaitStartMicros = peerWaitStartMicros == UNKNOWN ? nowMicros : peerWaitStartMicros;
+    long stepMicros =
+        members.hasOtherHost && committedTimeMicros != UNKNOWN
+            ? nowMicros + offsets.getLast() - committedTimeMicros
+            : 0;
+    return offsets.size() >= members.registryCount + members.storeCount
+        || nowMicros - peerWaitStartMicros
+            >= Math.max(PEER_TIMEOUT_MICROS, stepMicros / STEP_DURATION_DIVISOR);
   }
 
   /**
@@ -230,10 +268,7 @@ public final class ClusterClock {
             .max()
             .orElse(UNKNOWN);
     List<Long> offsets = machines.size() == 1 ? machines.getFirst() : listMachineOffsets(machines);
-    boolean mayHaveOtherMachine =
-        offsets.size() <= countPeers.getAsInt()
-            && nowMicros - firstReadingMicros < PEER_TIMEOUT_MICROS;
-    if (machines.size() == 1 && (peerOffset != UNKNOWN || mayHaveOtherMachine)) {
+    if (machines.size() == 1 && (peerOffset != UNKNOWN || !mayStartAlone(offsets, nowMicros))) {
       return peerOffset;
     }
     long lower = offsets.get((offsets.size() - 1) / 2);

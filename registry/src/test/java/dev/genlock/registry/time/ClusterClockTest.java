@@ -11,7 +11,8 @@ class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
   private final ManualLoop loop = new ManualLoop();
-  private final ClusterClock clock = new ClusterClock(loop, () -> 2);
+  private ClusterClock.Members members = new ClusterClock.Members(3, 0, true, true);
+  private final ClusterClock clock = new ClusterClock(loop, () -> members);
 
   @Test
   void ownWrongClockDoesNotSetTheTime() {
@@ -29,7 +30,7 @@ class ClusterClockTest {
     exchange(20_000L);
     assertThat(getErrorMicros()).isEqualTo(10_000);
 
-    ClusterClock restarted = new ClusterClock(loop, () -> 2);
+    ClusterClock restarted = new ClusterClock(loop, () -> members);
     long trueMicros = loop.getTrueTimeMicros();
     restarted.recordReading(
         "peer", loop.getNanoTime(), getMachineNanos(1), trueMicros + HOUR_MICROS, trueMicros);
@@ -193,6 +194,49 @@ class ClusterClockTest {
     }
 
     assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void machineThatBootsFirstDoesNotSetTheTimeWithItsOwnStoreNode() {
+    loop.setWallErrorMicros(HOUR_MICROS);
+
+    readOwnStoreNodeForSeconds(600);
+    exchange(0L);
+    assertThat(clock.isKnown()).isFalse();
+
+    exchange(0L, 0L);
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void machineThatIsCutOffWithItsOwnStoreNodeFollowsNoStep() {
+    exchange(0L, 0L);
+    readOwnStoreNodeForSeconds(10);
+    loop.setWallErrorMicros(60_000_000);
+
+    readOwnStoreNodeForSeconds(60);
+
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void soleNodeWaitsForOtherHostsForATenthOfTheTimeSinceItsLastCommit() {
+    members = new ClusterClock.Members(1, 3, true, true);
+    clock.observeCommittedTime(loop.getTrueTimeMicros() - HOUR_MICROS);
+
+    readOwnStoreNodeForSeconds(350);
+    assertThat(clock.isKnown()).isFalse();
+    readOwnStoreNodeForSeconds(60);
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  private void readOwnStoreNodeForSeconds(int seconds) {
+    for (int step = 0; step < 4 * seconds; step++) {
+      loop.pauseForMillis(250);
+      long nowNanos = loop.getNanoTime();
+      clock.recordStoreReading("store", nowNanos, nowNanos, loop.getWallTimeMicros());
+      clock.adjust();
+    }
   }
 
   private void recordPeerOnOwnMachine(String peer) {
