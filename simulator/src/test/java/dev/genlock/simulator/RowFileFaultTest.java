@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every data version survives faults of the files that hold it. */
 class RowFileFaultTest extends SourceClusterFixture {
@@ -174,6 +175,19 @@ class RowFileFaultTest extends SourceClusterFixture {
     replaceAllRows(2);
     rollBack(version + 1);
     assertRows(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "damaged-archives-not-combined", withExceptions = AssertionError.class)
+  void archiveSurvivesDamageOfAnotherBlockOnEachVoter() {
+    int version = loadTwoVersions(3);
+
+    for (int number = 1; number <= 3; number++) {
+      getStore(number).getDisk().damageBlocks(number - 1);
+    }
+    runForMillis(10_000);
+
+    assertThat(listVersions()).contains(version);
   }
 
   @Test

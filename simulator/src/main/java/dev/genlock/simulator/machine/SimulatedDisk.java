@@ -123,6 +123,18 @@ public final class SimulatedDisk {
     }
   }
 
+  /** Damages block {@code blockIndex} of each committed row file that has one. */
+  public void damageBlocks(int blockIndex) {
+    rowFiles.replaceAll(
+        (_, oldBlocks) -> {
+          List<byte @Nullable []> blocks = new ArrayList<byte @Nullable []>(oldBlocks);
+          if (blockIndex < blocks.size()) {
+            blocks.set(blockIndex, null);
+          }
+          return blocks;
+        });
+  }
+
   /** Gives {@code loop} access to the row files. Its process must have called {@link #open}. */
   public RowFileIo openRowFiles(SimulatedLoop loop) {
     openRowFiles.add(
