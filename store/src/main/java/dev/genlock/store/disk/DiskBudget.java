@@ -5,6 +5,8 @@ import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides a node's disk, so that no work takes the space which a checkpoint needs. Thread-safe.
@@ -16,6 +18,8 @@ import java.util.function.LongSupplier;
  * refused.
  */
 public final class DiskBudget {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
+
   /** Deleted files return their space late, so a lower capacity counts after this many ticks. */
   private static final int CAPACITY_WINDOW_TICKS = 100;
 
@@ -149,6 +153,7 @@ public final class DiskBudget {
   }
 
   private void updateBalance() {
+    boolean wasExhausted = isExhausted();
     // A file that is written or deleted during the measurement must not count twice.
     long fileBytes = sumFileBytes();
     DiskSpace space = disk.measureSpace();
@@ -166,6 +171,9 @@ public final class DiskBudget {
             space,
             Math.max(windowCapacityBytes, previousWindowCapacityBytes),
             shares.stream().map(share -> share.demand).reduce(DiskDemand.NONE, DiskDemand::add));
+    if (!wasExhausted && isExhausted()) {
+      LOG.error("stopped serving writes: {}", describeShortage("its log"));
+    }
     disk.limitLog(Math.max(space.segmentBytes() / 4, balance.getHeadroomBytes() / 2));
   }
 
