@@ -15,7 +15,7 @@ MUTATIONS = [
     ),
     Mutation(
         "file-sync-before-record",
-        [("RowFile", "set.io.syncFile(id, onDurable);", "readBlock(0, _ -> onDurable.run());")],
+        [("RowFileSet", "io.syncFile(file.id, countDown)", "loop.execute(countDown)")],
         "simulator",
         "RowFileFaultTest",
     ),

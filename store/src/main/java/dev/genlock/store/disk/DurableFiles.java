@@ -10,6 +10,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** File operations that survive a power loss once they return, unless stated otherwise. */
@@ -24,6 +27,24 @@ final class DurableFiles {
       channel.force(true);
     } catch (IOException e) {
       throw DiskException.forScratchFile(path, e);
+    }
+  }
+
+  /** Syncs {@code paths} concurrently, so that the device can serve them with one flush. */
+  static void syncPaths(List<Path> paths) {
+    if (paths.size() <= 1) {
+      paths.forEach(DurableFiles::syncPath);
+      return;
+    }
+    try (var threads =
+        Executors.newThreadPerTaskExecutor(DiskStorage.createThreadFactory("sync"))) {
+      CompletableFuture.allOf(
+              paths.stream()
+                  .map(path -> CompletableFuture.runAsync(() -> syncPath(path), threads))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof DiskException failure ? failure : e;
     }
   }
 

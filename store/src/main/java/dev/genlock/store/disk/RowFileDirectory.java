@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -47,6 +48,7 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   /** Small syncs keep the log's sync from queueing behind one large writeback. */
   private static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
+  private static final int MAX_CONCURRENT_SYNC_COUNT = 16;
   private static final int READ_AHEAD_BLOCK_COUNT = 8;
 
   private final Path committedPath;
@@ -168,16 +170,29 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   }
 
   /**
-   * Syncs and commits the files in {@code fileIds}, and then runs {@code onDurable}. Each file is a
-   * separate task, so that log entries do not wait for a large checkpoint.
+   * Syncs and commits the files in {@code fileIds}, and then runs {@code onDurable}. Each task
+   * takes only a few files, so that log entries do not wait for a large checkpoint.
    */
   private void commitFiles(Iterator<Long> fileIds, Runnable onDurable) throws IOException {
-    Long fileId = fileIds.hasNext() ? fileIds.next() : null;
-    // The file may have been deleted since the first task.
-    if (fileId != null && unsyncedBytesByFileId.containsKey(fileId)) {
-      Path file = resolveFile(fileId);
-      DurableFiles.syncPath(file);
-      Files.move(file, committedPath.resolve(formatName(fileId)), StandardCopyOption.ATOMIC_MOVE);
+    List<Long> batchIds = new ArrayList<>();
+    for (long byteCount = 0;
+        fileIds.hasNext()
+            && byteCount < SYNC_INTERVAL_BYTES
+            && batchIds.size() < MAX_CONCURRENT_SYNC_COUNT; ) {
+      long fileId = fileIds.next();
+      Long unsyncedBytes = unsyncedBytesByFileId.get(fileId);
+      // The file may have been deleted since the first task.
+      if (unsyncedBytes != null) {
+        batchIds.add(fileId);
+        byteCount += unsyncedBytes;
+      }
+    }
+    DurableFiles.syncPaths(batchIds.stream().map(this::resolveFile).toList());
+    for (long fileId : batchIds) {
+      Files.move(
+          resolveFile(fileId),
+          committedPath.resolve(formatName(fileId)),
+          StandardCopyOption.ATOMIC_MOVE);
       unsyncedBytesByFileId.remove(fileId);
     }
     if (fileIds.hasNext()) {

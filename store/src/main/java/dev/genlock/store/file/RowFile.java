@@ -58,15 +58,6 @@ public final class RowFile {
     return blocks.getLast();
   }
 
-  /** Commits the file, and reports once its present blocks survive a power loss. */
-  public void sync(Runnable onDurable) {
-    if (isCommitted) {
-      set.io.syncFile(id, onDurable);
-    } else {
-      set.commitFiles(List.of(this), onDurable);
-    }
-  }
-
   /**
    * Adds a block to which a recovered log record refers, and returns false if the file has it
    * already. A checkpoint may have replaced the records of the earlier blocks, which then stay

@@ -122,6 +122,27 @@ public final class RowFileSet {
     io.commitFiles(temporaryIds, onDurable);
   }
 
+  /**
+   * Reports once the present blocks of {@code files}, which must not be empty, survive a power
+   * loss. The new files share one commit.
+   */
+  public void syncFiles(Collection<RowFile> files, Runnable onDurable) {
+    List<RowFile> newFiles = files.stream().filter(file -> !file.isCommitted).toList();
+    int[] remainingCount = {files.size() - newFiles.size() + (newFiles.isEmpty() ? 0 : 1)};
+    Runnable countDown =
+        () -> {
+          if (--remainingCount[0] == 0) {
+            onDurable.run();
+          }
+        };
+    files.stream()
+        .filter(file -> file.isCommitted)
+        .forEach(file -> io.syncFile(file.id, countDown));
+    if (!newFiles.isEmpty()) {
+      commitFiles(newFiles, countDown);
+    }
+  }
+
   /** Reads all files now, and again after each pause. */
   public void startScrub() {
     scrubBlock(new ArrayDeque<>(filesById.values()), 0);

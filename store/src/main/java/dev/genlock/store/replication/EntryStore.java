@@ -38,7 +38,7 @@ final class EntryStore {
 
   private static final class OrderedTask {
     final Runnable task;
-    int unsyncedFileCount;
+    boolean awaitsFiles;
 
     OrderedTask(Runnable task) {
       this.task = task;
@@ -162,16 +162,19 @@ final class EntryStore {
       return;
     }
     OrderedTask ordered = new OrderedTask(task);
-    ordered.unsyncedFileCount = files.size();
+    ordered.awaitsFiles = !files.isEmpty();
     orderedTasks.add(ordered);
-    for (RowFile file : files) {
-      file.sync(
-          () -> {
-            ordered.unsyncedFileCount--;
-            while (!orderedTasks.isEmpty() && orderedTasks.getFirst().unsyncedFileCount == 0) {
-              orderedTasks.remove().task.run();
-            }
-          });
+    if (ordered.awaitsFiles) {
+      state
+          .getFiles()
+          .syncFiles(
+              files,
+              () -> {
+                ordered.awaitsFiles = false;
+                while (!orderedTasks.isEmpty() && !orderedTasks.getFirst().awaitsFiles) {
+                  orderedTasks.remove().task.run();
+                }
+              });
     }
   }
 
