@@ -222,7 +222,9 @@ final class EventGateHistory extends SourceClusterFixture {
             RowHeader.getEventTimeMicros(bytes, 0),
             hasTimestamp ? client.getClusterTimeMicros() : 0,
             nextOffset,
-            hasTimestamp ? PartitionTags.NONE : PartitionTags.encodePartition(0));
+            hasTimestamp || generation.number == 1
+                ? PartitionTags.NONE
+                : PartitionTags.encodePartition(0));
     RowBlockWriter result = new RowBlockWriter();
     result.append(row.getTableId(), row, marked, 0, marked.length);
     return result.toByteArray();

@@ -127,6 +127,11 @@ public final class StreamOrigin {
     return (row[offset + RowHeader.CREATED_TIME_OFFSET] >> WIDTH_SHIFT) & WIDTH_MASK;
   }
 
+  /** Returns false if {@code tieValue} is 0 or a leader epoch, so that offsets order its row. */
+  public static boolean isTime(long tieValue) {
+    return tieValue < 0 || tieValue > Integer.MAX_VALUE;
+  }
+
   /** Returns the tie value, which is 0 for a row of another origin. */
   public static long getTieValue(byte[] row, int offset, int length) {
     return (getBits(row, offset) & TIE_BIT) == 0

@@ -3,6 +3,7 @@ package dev.genlock.ingest.kafka;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
 import java.util.List;
 import java.util.Set;
@@ -120,7 +121,7 @@ final class EarlierOrders {
 
   /** Returns whether the tie value of {@code stored} is 0 or a leader epoch, and no time. */
   static boolean isOffsetOrdered(RowPosition stored) {
-    return stored.tieValue() >= 0 && stored.tieValue() <= Integer.MAX_VALUE;
+    return !StreamOrigin.isTime(stored.tieValue());
   }
 
   /** Returns whether {@code record} ties with a row whose record's timestamp is unknown. */

@@ -1,5 +1,6 @@
 package dev.genlock.store.node;
 
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.store.node.StoredRow.EventVersion;
 
@@ -38,8 +39,14 @@ record MissedKeyRule(
   private boolean isDeclared(StoredRow event, EventVersion version) {
     return Math.max(getOtherMicros(event), version.createdMicros()) <= request.declaredUntilMicros()
         && (!version.isOrderedByOffset()
-            || version.recordOffset()
-                < request.declaredOffsets().getOrDefault(version.partitionTag(), 0L));
+            || version.recordOffset() < findDeclaredOffset(version.partitionTag()));
+  }
+
+  /** The records of a topic with one partition have no tag. */
+  private long findDeclaredOffset(int partitionTag) {
+    return partitionTag == PartitionTags.NONE
+        ? request.declaredOffsets().values().stream().reduce(0L, Math::max)
+        : request.declaredOffsets().getOrDefault(partitionTag, 0L);
   }
 
   /** Returns whether a complete window of the target can include {@code event}. */
@@ -75,7 +82,8 @@ record MissedKeyRule(
   /** Returns whether a key that only one of the generations holds is not missed. */
   private boolean isExempt(StoredRow target, StoredRow other) {
     Long historyUntilMicros = request.historyUntilMicros();
-    return getOtherMicros(other) <= request.exemptUntilMicros()
+    return (other.orderMicros() <= request.exemptUntilMicros()
+            && toMillis(request.other().asOfMicros()) <= toMillis(request.exemptUntilMicros()))
         || (other.equals(StoredRow.ABSENT) && target.orderMicros() < otherExpiredBeforeMicros)
         || (historyUntilMicros != null
             && (other.isLive() || request.mayLackKeys())

@@ -24,20 +24,22 @@ record StoredRow(
    * What the row of an event tells of when it was written.
    *
    * @param createdMicros its created time or record timestamp, or 0 if it has neither
-   * @param partitionTag with {@code recordOffset}, the position of a record that offsets order
+   * @param recordOffset that of a record that offsets order, in {@code partitionTag}, or else -1
    */
   record EventVersion(long createdMicros, int partitionTag, long recordOffset) {
     static EventVersion read(byte[] row, int length) {
-      return StreamOrigin.isPresent(row, 0)
-          ? new EventVersion(
-              StreamOrigin.getTieValue(row, 0, length),
-              StreamOrigin.getPartitionTag(row, 0),
-              StreamOrigin.getRecordOffset(row, 0))
-          : new EventVersion(RowHeader.getCreatedTimeMicros(row, 0), PartitionTags.NONE, 0);
+      if (!StreamOrigin.isPresent(row, 0)) {
+        return new EventVersion(RowHeader.getCreatedTimeMicros(row, 0), PartitionTags.NONE, -1);
+      }
+      long tieValue = StreamOrigin.getTieValue(row, 0, length);
+      return StreamOrigin.isTime(tieValue)
+          ? new EventVersion(tieValue, PartitionTags.NONE, -1)
+          : new EventVersion(
+              0, StreamOrigin.getPartitionTag(row, 0), StreamOrigin.getRecordOffset(row, 0));
     }
 
     boolean isOrderedByOffset() {
-      return createdMicros == 0 && partitionTag != PartitionTags.NONE;
+      return recordOffset >= 0;
     }
 
     /** Returns true only if the two versions show that this one was written later. */

@@ -3,11 +3,15 @@ package dev.genlock.store.node;
 import static dev.genlock.store.node.StoredRow.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.GenerationComparison.Generation;
 import dev.genlock.store.node.StoredRow.EventVersion;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are in milliseconds. */
 class MissedKeyRuleTest {
@@ -170,11 +174,11 @@ class MissedKeyRuleTest {
   }
 
   private static StoredRow createEvent(long createdTime) {
-    return new StoredRow(5000, 5000, false, new EventVersion(toMicros(createdTime), 0, 0));
+    return new StoredRow(5000, 5000, false, new EventVersion(toMicros(createdTime), 0, -1));
   }
 
   private static StoredRow createRetraction(long createdTime) {
-    return new StoredRow(5000, NONE, false, new EventVersion(toMicros(createdTime), 0, 0));
+    return new StoredRow(5000, NONE, false, new EventVersion(toMicros(createdTime), 0, -1));
   }
 
   @Test
@@ -215,5 +219,35 @@ class MissedKeyRuleTest {
     assertThat(isMissed(createEvent(5), retraction)).isTrue();
     declaredOffsets = Map.of(2, 41L);
     assertThat(isMissed(createEvent(5), retraction)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3})
+  void recordOfTheOnlyPartitionIsCoveredByItsOffsetUnderAnyLeaderEpoch(long tieValue) {
+    byte[] header = new byte[RowHeader.SOURCE_HEADER_SIZE];
+    byte[] row = StreamOrigin.markRow(header, header.length, tieValue, 40);
+    StoredRow event = new StoredRow(5000, 5000, false, EventVersion.read(row, row.length));
+    declaredUntil = 10;
+    declaredOffsets = Map.of(2, 40L);
+    assertThat(isMissed(ABSENT, event)).isTrue();
+    declaredOffsets = Map.of(2, 41L);
+    assertThat(isMissed(ABSENT, event)).isFalse();
+  }
+
+  @Test
+  void roundedAsOfTimeIsNoLaterThanItsMillisecond() {
+    GenerationComparison request =
+        new GenerationComparison(
+            1,
+            new Generation(2, 2, 10_000),
+            new Generation(1, 1, 10_999),
+            Long.MAX_VALUE,
+            NONE,
+            Map.of(),
+            10_000,
+            null,
+            false,
+            NONE);
+    assertThat(new MissedKeyRule(request, NONE, NONE).isMissed(ABSENT, createRow(10))).isFalse();
   }
 }

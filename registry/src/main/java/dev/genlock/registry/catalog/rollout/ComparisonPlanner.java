@@ -220,11 +220,16 @@ public final class ComparisonPlanner {
         continuity.getDeclaredCompleteUntilMicros(),
         continuity.progress().findDeclaredOffsets(other.getFirstGroupingId()),
         isOtherOlder ? continuity.getBaselineMicros() : NONE,
-        !isOtherOlder && isFirstLoad && continuity.getReachedMicros() >= otherAsOfMicros
+        !isOtherOlder && isFirstLoad && !isLater(otherAsOfMicros, continuity.getReachedMicros())
             ? editor.getProgress(other.id()).historyUntilMicros()
             : null,
         isFirstLoad && isFirstWrite(other),
         originMicros);
+  }
+
+  /** Compares whole milliseconds, because only one generation may round its as-of times. */
+  static boolean isLater(long firstMicros, long secondMicros) {
+    return Math.floorDiv(firstMicros, 1000) > Math.floorDiv(secondMicros, 1000);
   }
 
   private long findOriginMicros(int sourceId) {

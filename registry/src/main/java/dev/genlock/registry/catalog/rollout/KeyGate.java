@@ -178,7 +178,7 @@ public final class KeyGate {
     long targetAsOfMicros = request.target().asOfMicros();
     long otherAsOfMicros = request.other().asOfMicros();
     boolean hasLaterSnapshot =
-        otherAsOfMicros > targetAsOfMicros
+        ComparisonPlanner.isLater(otherAsOfMicros, targetAsOfMicros)
             ? request.historyUntilMicros() == null
             : other.getServedVersion().number() > target.getServedVersion().number()
                 && ComparisonPlanner.countReloads(other) > ComparisonPlanner.countReloads(target);
