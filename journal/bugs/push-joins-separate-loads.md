@@ -6,8 +6,8 @@
 
 **Cause.** The push counted as the time that the history had reached, so the next load touched it.
 
-**Fix.** Undeclared pushes do not extend a loaded period. `Baseline.detachedPeriods` keeps the earlier ones, so loading the skipped day completes the window.
+**Fix.** Undeclared pushes extend a loaded period only if they are [a stream](stated-load-discards-pushed-history.md). `Baseline.detachedPeriods` keeps the earlier ones, so loading the skipped day completes the window.
 
 **Test.** `EventSourceTest.skippedLoadLeavesWindowsIncompleteUntilItRunsWhateverIsPushed` and `periodFromBeforeALossIsNotJoinedAgain`.
 
-**Cost.** A pushed source that is repaired by a load must declare `push` in `inputs`, or give the load its original start. One new stored field.
+**Cost.** One new stored field.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.RowBlockWriter;
@@ -18,8 +19,12 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.continuity.Baseline;
+import dev.genlock.registry.catalog.generation.AsOfTimes;
+import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -549,5 +554,81 @@ class EventSourceTest extends DataVersionFixture {
     push(1);
     advanceTime(MINUTE);
     assertWatermark(asOf);
+  }
+
+  @Test
+  void streamOfUndeclaredPushesJoinsTwoLoadedPeriods() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    pushFor(HOUR);
+
+    assertThat(loadEvents(getNow().minus(MINUTE.multipliedBy(20)), getNow()).warnings()).isEmpty();
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void singlePushJoinsNoPeriodsEvenWithinMaxIdle() {
+    Instant since = getNow().minus(MINUTE);
+    loadEvents(since.minus(DAY), since.minus(MINUTE));
+    push(1);
+    loadEvents(since, getNow());
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void loadIntoAFeederNeverEndsTheHistoryOfTheFedGeneration() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow().minus(HOUR));
+    apply(
+        DEFINITIONS.replace(
+            "type: int64}]\nviews", "type: int64}, {name: tip, type: float64}]\nviews"));
+
+    SealLoadReply reply =
+        call(
+            new AdminRequest.SealLoad(
+                "stats", 2, 1, 1, getNow(), getNow(), false, getNow().minus(MINUTE)));
+    assertThat(reply.warnings())
+        .anyMatch(text -> text.startsWith("stats@1 is complete only until"));
+    assertCompleteSince(since);
+    assertWatermark(getNow().minus(HOUR));
+  }
+
+  @Test
+  void oldPeriodJoinsAnInputWithoutAStartOnlyOnceTheTimeInBetweenIsLoaded() {
+    Instant start = getNow();
+    checkpoint("kafka", openWriter("kafka"), Instant.EPOCH, start);
+    Instant since = start.minus(DAY.multipliedBy(2));
+
+    assertThat(loadEvents(since, start.minus(DAY)).warnings())
+        .anyMatch(text -> text.contains("completes no window"));
+    assertCompleteSince(start);
+    loadEvents(start.minus(DAY), start.minus(MINUTE));
+    assertCompleteSince(since);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradeRoundsTheDateOfASnapshotWithItsVersion(boolean isArchived) {
+    Instant asOf = getNow().minus(DAY).truncatedTo(ChronoUnit.SECONDS);
+    replace(1, asOf);
+    if (isArchived) {
+      replace(1, asOf.plus(HOUR));
+    }
+    CatalogEditor editor =
+        new CatalogEditor(
+            host.getCatalogTables().state(),
+            new ImageEditor(host.getImage()),
+            host.getClusterTimeMicros(),
+            0,
+            false);
+
+    AsOfTimes.roundEarlierVersions(editor);
+
+    int id = findSource(1).id();
+    Baseline baseline =
+        isArchived
+            ? editor.getDataHistory("stats").getVersion(id, 1).archive().baseline()
+            : editor.getProgress(id).baseline();
+    assertThat(baseline.snapshotMicros()).isEqualTo(Timestamps.toMicros(asOf) + 999);
   }
 }

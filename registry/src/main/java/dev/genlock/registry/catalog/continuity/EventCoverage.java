@@ -7,6 +7,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.Refusal;
@@ -53,22 +54,58 @@ public record EventCoverage(Continuity continuity) {
   }
 
   /**
-   * Returns the end of the period that starts at {@link #getStatedSinceMicros}. Undeclared pushes
-   * do not extend a loaded period, because a repair says nothing about the other events of its
-   * time.
+   * Returns the end of the period that starts at {@link #getStatedSinceMicros}, for a load that is
+   * complete since {@code loadSinceMicros}.
    */
-  public long getStatedUntilMicros() {
+  public long getStatedUntilMicros(long loadSinceMicros) {
     long snapshotMicros = continuity.progress().snapshotMicros();
     long reachedMicros =
         continuity.listInputs().stream()
             .mapToLong(
                 input ->
-                    input.isPush() && !continuity.isDeclared(input.name()) && snapshotMicros != NONE
+                    isRepair(input, loadSinceMicros)
                         ? snapshotMicros
                         : continuity.getDeliveredMicros(input))
             .min()
             .orElse(continuity.getBaselineMicros());
     return Math.max(reachedMicros, continuity.getDeclaredCompleteUntilMicros());
+  }
+
+  /**
+   * Returns whether undeclared pushes say nothing about the time between two loads. Unlike repairs,
+   * a stream resumes within {@code max_idle} of the first, and before the start of the second.
+   */
+  private boolean isRepair(Continuity.Input input, long loadSinceMicros) {
+    long snapshotMicros = continuity.progress().snapshotMicros();
+    if (!input.isPush() || continuity.isDeclared(input.name()) || snapshotMicros == NONE) {
+      return false;
+    }
+    long resumedMicros = continuity.getGapEndMicros(input);
+    long completeMicros =
+        Math.max(
+            Math.max(snapshotMicros, continuity.getDeclaredCompleteUntilMicros()),
+            getStatedSinceMicros());
+    return resumedMicros >= loadSinceMicros || resumedMicros > completeMicros + getMaxIdleMicros();
+  }
+
+  /**
+   * Returns whether a load that ends at {@code untilMicros} stops short of the history. An input
+   * that states no start leaves no gap to show that.
+   */
+  public boolean precedesHistory(long untilMicros) {
+    SourceGeneration source = continuity.source();
+    long maxPauseMicros =
+        source.definition().maxLag() == null ? getMaxIdleMicros() : source.getMaxPushPauseMicros();
+    return getOriginMicros() != Long.MAX_VALUE
+        && untilMicros + maxPauseMicros < getOriginMicros()
+        && continuity.listInputs().stream()
+            .map(Continuity.Input::interval)
+            .anyMatch(interval -> interval.isStarted() && interval.sinceMicros() <= 0);
+  }
+
+  private long getMaxIdleMicros() {
+    return TimeUnit.MICROSECONDS.convert(
+        continuity.source().definition().requireEvents().maxIdle());
   }
 
   /** Returns where the history starts. A declaration waives gaps, and does not move it. */
@@ -112,8 +149,7 @@ public record EventCoverage(Continuity continuity) {
     if (progress.getBaselineMicros() == NONE) {
       return 0;
     }
-    long maxIdleMicros =
-        TimeUnit.MICROSECONDS.convert(continuity.source().definition().requireEvents().maxIdle());
+    long maxIdleMicros = getMaxIdleMicros();
     long reachedMicros =
         continuity.listInputs().stream()
             .mapToLong(

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the transitions of a {@link SourceProgress}. */
@@ -338,8 +339,13 @@ public final class ProgressEditor {
       return;
     }
     EventCoverage before = createCoverage();
+    if (before.precedesHistory(untilMicros)) {
+      setOrigin(before.getOriginMicros(), List.of(new Interval(sinceMicros, untilMicros)));
+      markComplete();
+      return;
+    }
     long knownMicros = before.getStatedSinceMicros();
-    long reachedMicros = before.getStatedUntilMicros();
+    long reachedMicros = before.getStatedUntilMicros(sinceMicros);
     setSnapshot(untilMicros, null);
     setOrigin(
         sinceMicros,
@@ -385,6 +391,11 @@ public final class ProgressEditor {
         completeSince == null
             ? null
             : Long.valueOf(Watermark.toCompleteSinceMicros(completeSince)));
+  }
+
+  /** Converts the baseline of the served version at an upgrade. */
+  public void editBaseline(UnaryOperator<Baseline> edit) {
+    baseline = edit.apply(baseline);
   }
 
   /** Records that another data version is served. A declaration concerned the former one. */

@@ -3,12 +3,14 @@ package dev.genlock.registry.catalog.generation;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.registry.catalog.continuity.Baseline;
 import dev.genlock.registry.catalog.continuity.KnownPartitions;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,36 @@ public final class AsOfTimes {
               .toList();
       if (!versions.equals(source.dataVersions())) {
         editor.image.sources.put(source.withDataVersions(versions));
+        for (int index = 0; index < versions.size(); index++) {
+          roundBaseline(editor, source, source.dataVersions().get(index), versions.get(index));
+        }
       }
+    }
+  }
+
+  /** Keeps the date of a snapshot equal to the as-of time of its served or archived version. */
+  private static void roundBaseline(
+      CatalogEditor editor, SourceGeneration source, DataVersion stored, DataVersion rounded) {
+    UnaryOperator<Baseline> round =
+        baseline ->
+            baseline.snapshotMicros() == stored.asOfMicros()
+                ? baseline.withSnapshotMicros(rounded.asOfMicros())
+                : baseline;
+    if (stored.state() == DataVersion.State.SERVED) {
+      editor.editProgress(source.id(), progress -> progress.editBaseline(round));
+    }
+    String name = source.definition().name();
+    DataHistory.Version version =
+        editor.getDataHistory(name).getVersion(source.id(), stored.number());
+    DataHistory.Archive archive = version.archive();
+    if (archive != null) {
+      DataHistory.Archive changed =
+          new DataHistory.Archive(
+              archive.timeMicros(),
+              archive.rowCount(),
+              round.apply(archive.baseline()),
+              archive.byteCount());
+      editor.editDataHistory(name, history -> history.withVersion(version.withArchive(changed)));
     }
   }
 

@@ -104,7 +104,14 @@ public final class SourceManager {
     List<String> warnings = new ArrayList<>(checkStatedPeriod(editor, source, request));
     List<Boolean> results = new ArrayList<>();
     for (int fedId : editor.listFedIds(source)) {
-      editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
+      SourceGeneration fed = editor.getSource(fedId);
+      String hole = fed.number() == source.number() ? null : describeHole(editor, fed, request);
+      if (hole == null) {
+        editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
+      } else if (fedId == fed.getFirstGroupingId()) {
+        // A load of another generation must not end the history that live models read.
+        warnings.add(hole + ", so the load is no progress of that generation");
+      }
     }
     editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
     editor.recordChange(
@@ -130,19 +137,24 @@ public final class SourceManager {
     EventCoverage coverage = new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros));
     long sinceMicros = Watermark.toCompleteSinceMicros(load.completeSince());
     long knownMicros = coverage.getStatedSinceMicros();
-    long untilMicros = coverage.getStatedUntilMicros();
+    long untilMicros = coverage.getStatedUntilMicros(sinceMicros);
     long asOfMicros = source.getServedVersion().asOfMicros();
     if (sinceMicros < Math.min(knownMicros, asOfMicros)) {
       return List.of(
           "%s ignores merged events up to %s, the as-of time of its replace load; to start its history earlier, use --mode replace"
               .formatted(name, Timestamps.format(asOfMicros)));
     }
-    if (knownMicros >= untilMicros || sinceMicros <= untilMicros) {
+    Instant end =
+        load.asOf() != null ? load.asOf() : Objects.requireNonNull(load.newestEventTime());
+    if (coverage.precedesHistory(Timestamps.toMicros(end))) {
+      return List.of(
+          "the load ends at %1$s, and %2$s is complete only since %3$s; it completes no window until the events in between are loaded with --complete-since %1$s --as-of %3$s"
+              .formatted(end, name, Timestamps.format(coverage.getOriginMicros())));
+    }
+    String problem = describeHole(editor, source, load);
+    if (problem == null) {
       return List.of();
     }
-    String problem =
-        "%s is complete only until %s, and the load only since %s"
-            .formatted(name, Timestamps.format(untilMicros), Timestamps.format(sinceMicros));
     if (load.asOf() == null) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
@@ -152,6 +164,24 @@ public final class SourceManager {
     return List.of(
         "%s; windows are INCOMPLETE until they have passed that time, or until the events in between are loaded with --complete-since %s --as-of %s"
             .formatted(problem, Timestamps.format(untilMicros), Timestamps.format(sinceMicros)));
+  }
+
+  /** Describes the time between the history of {@code source} and {@code load}, or returns null. */
+  private static @Nullable String describeHole(
+      CatalogEditor editor, SourceGeneration source, AdminRequest.SealLoad load) {
+    if (load.completeSince() == null) {
+      return null;
+    }
+    EventCoverage coverage = new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros));
+    long sinceMicros = Watermark.toCompleteSinceMicros(load.completeSince());
+    long untilMicros = coverage.getStatedUntilMicros(sinceMicros);
+    return coverage.getStatedSinceMicros() >= untilMicros || sinceMicros <= untilMicros
+        ? null
+        : "%s is complete only until %s, and the load only since %s"
+            .formatted(
+                editor.getSourceName(source.id()),
+                Timestamps.format(untilMicros),
+                Timestamps.format(sinceMicros));
   }
 
   public static void declareComplete(CatalogEditor editor, AdminRequest.DeclareComplete request) {
