@@ -6,6 +6,7 @@ import dev.genlock.registry.testing.ManualLoop;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
@@ -227,6 +228,21 @@ class ClusterClockTest {
     readOwnStoreNodeForSeconds(350);
     assertThat(clock.isKnown()).isFalse();
     readOwnStoreNodeForSeconds(60);
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only-machine-starts-with-wrong-clock",
+      withExceptions = AssertionError.class)
+  void timeReturnsAfterTheOnlyMachineHasStartedWithAWrongClock() {
+    members = new ClusterClock.Members(1, 1, false, true);
+    loop.setWallErrorMicros(HOUR_MICROS);
+    readOwnStoreNodeForSeconds(5);
+
+    loop.setWallErrorMicros(0);
+    readOwnStoreNodeForSeconds(60);
+
     assertThat(getErrorMicros()).isZero();
   }
 
