@@ -10,4 +10,4 @@
 
 **Test.** `WaitingPromotionTest`.
 
-**Cost.** Of two overlapping promotions of one deployment, the later one is now refused with `CONFLICT` even if it did not wait.
+**Cost.** Of two overlapping promotions of the same view or of two manifests in one deployment, the later one is now refused with `CONFLICT` even if it did not wait.

@@ -476,6 +476,19 @@ class LeaseDelegateTest extends SourceClusterFixture {
         .noneMatch(store -> store.getLease().isValid(store.getHost().findProcess().getNanoTime()));
   }
 
+  @Test
+  void readsOutlastSuccessivePausesOfAllDelegatesDuringAnOutage() {
+    startServing(3);
+    stopRegistry(Outage.KILLED, 1000);
+    runForMillis(3000);
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      store.getHost().findProcess().pause(4 * SECOND_NANOS);
+      runForMillis(10_000);
+    }
+
+    assertReadsSucceed(5, true);
+  }
+
   /** Returns a key without a row in a shard that the first store node reads. */
   private long findKeyOfFirstStore() {
     ClusterImage image = cluster.getImage();

@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Retries, dry runs, unreachable shards and changes of leader. */
 class CoordinatorTest extends CatalogFixture {
@@ -255,6 +257,33 @@ class CoordinatorTest extends CatalogFixture {
     replies.forEach(PendingReply::await);
 
     assertThat(host.statusRequestCount - initialCount).isLessThan(20 * countPerSurvey);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, 2, false", "prep, 3, true"})
+  void promotionOfAViewIsRefusedOnlyIfThatViewWasPromotedMeanwhile(
+      String view, int generation, boolean isRefused) {
+    applyAndBackfill(formatView("other", 1, "2h"));
+    applyAndBackfill(formatView("other", 2, "2h"));
+    String[] features = {"prep@1,2,3:time", "other@1,2:time"};
+    promote("eta", call(new AdminRequest.CreateManifest(List.of(features), true)).id());
+    AdminRequest.PromoteView promotion = new AdminRequest.PromoteView("prep", 2, null, 0.0);
+    AdminRequest.Admit admission = new AdminRequest.Admit(Map.of("eta", manifests.get(0)), 0.0);
+    AdminOptions otherKey = AdminOptions.DEFAULT.withIdempotencyKey("key-2");
+    host.holdCommits = true;
+    send(promotion, KEYED);
+    send(admission, otherKey);
+    host.holdCommits = false;
+    call(new AdminRequest.PromoteView(view, generation, null, 0.0));
+    host.heldCommits.forEach(Runnable::run);
+
+    // A first attempt may need new evidence. The second keeps its precondition.
+    assertThat(call(admission, otherKey).deployments()).hasSize(1);
+    if (isRefused) {
+      assertRefused(CONFLICT, () -> call(promotion, KEYED)).contains("while this command waited");
+    } else {
+      assertThat(call(promotion, KEYED).deployments()).hasSize(1);
+    }
   }
 
   @Test

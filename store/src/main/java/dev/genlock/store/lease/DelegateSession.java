@@ -40,9 +40,13 @@ final class DelegateSession {
 
     /**
      * Returns whether this process was paused for longer than a lease, and has had no grant of the
-     * registry since. An operator may have confirmed that it has stopped, so it must grant nothing.
+     * registry or of another delegate since. An operator may have confirmed that it has stopped, so
+     * it must grant nothing.
      */
     boolean mayBeTakenForStopped();
+
+    /** Another delegate knows of no later epoch than that of the query sent at {@code sendTime}. */
+    void onPeerGrant(SendTime sendTime);
 
     void queryAgain();
 
@@ -182,6 +186,9 @@ final class DelegateSession {
       return;
     }
     if (grant.coversEpoch()) {
+      if (!grant.delegate().equals(owner.getSelf())) {
+        owner.onPeerGrant(round.sendTime);
+      }
       delegate.recordActivation(
           round.hasFullQuorumOfPledges() ? round.epoch : grant.activatedEpoch());
     }

@@ -76,6 +76,9 @@ public final class RegistrySession implements NodeSession {
   /** When the last request that the registry granted was sent, on the lease clock. */
   private long registryGrantNanos;
 
+  /** The same for a grant of another delegate on the epoch of this process. */
+  private long peerGrantNanos;
+
   private long nextQueryNanos;
 
   /** When the last request was sent, and the first after a long pause, on the lease clock. */
@@ -140,6 +143,7 @@ public final class RegistrySession implements NodeSession {
     nextQueryNanos = lastRequestNanos;
     long leaseNowNanos = loop.getLeaseNanoTime();
     registryGrantNanos = leaseNowNanos;
+    peerGrantNanos = leaseNowNanos;
     runningNanos = leaseNowNanos;
     resumedNanos = leaseNowNanos - LeaseTimes.LEASE_NANOS;
     lease = new Lease(0, leaseNowNanos, leaseNowNanos, lastRequestNanos, 0, 0);
@@ -589,7 +593,14 @@ public final class RegistrySession implements NodeSession {
     @Override
     public boolean mayBeTakenForStopped() {
       return loop.getLeaseNanoTime() - runningNanos > LeaseTimes.LEASE_NANOS
-          || resumedNanos - registryGrantNanos > 0;
+          || (resumedNanos - registryGrantNanos > 0 && resumedNanos - peerGrantNanos > 0);
+    }
+
+    @Override
+    public void onPeerGrant(SendTime sendTime) {
+      if (sendTime.leaseNanos() - peerGrantNanos > 0) {
+        peerGrantNanos = sendTime.leaseNanos();
+      }
     }
 
     @Override

@@ -3,10 +3,12 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
 import dev.genlock.registry.catalog.rollout.RoutePlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.RouteHistory;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +53,7 @@ final class RolloutPrecondition {
   void checkState(CatalogEditor editor) {
     manifestIdsByDeployment.forEach(
         (name, manifestId) -> {
-          if (!arrivalState.getRouteHistory(name).equals(editor.getRouteHistory(name))) {
+          if (isOvertaken(editor, name)) {
             throw createConflict("deployment %s was promoted or rolled back".formatted(name), name);
           } else if (isAdmitted(arrivalState, name, manifestId)
               && !isAdmitted(editor, name, manifestId)) {
@@ -59,6 +61,41 @@ final class RolloutPrecondition {
                 "manifest %s was revoked in deployment %s".formatted(manifestId, name), name);
           }
         });
+  }
+
+  /** Returns whether the deployment has a change since the arrival that this one would replace. */
+  private boolean isOvertaken(CatalogEditor editor, String name) {
+    Deployment before = arrivalState.image.deployments.find(name);
+    Deployment current = editor.image.deployments.find(name);
+    RouteHistory earlier = arrivalState.getRouteHistory(name);
+    RouteHistory history = editor.getRouteHistory(name);
+    if (before != null && current == null) {
+      return true;
+    } else if (request instanceof AdminRequest.Admit || earlier.equals(history)) {
+      return false;
+    } else if (before == null
+        || current == null
+        || (!earlier.steps().isEmpty() && !history.steps().contains(earlier.steps().getLast()))) {
+      return true;
+    }
+    return switch (request) {
+      case AdminRequest.PromoteView promotion ->
+          before.routes().stream()
+              .anyMatch(route -> hasMovedView(editor, route, current, promotion.view()));
+      case AdminRequest.PromoteDeployments _ ->
+          !Objects.equals(before.activeManifestId(), current.activeManifestId())
+              || !Objects.equals(before.activeModel(), current.activeModel());
+      default -> true;
+    };
+  }
+
+  private static boolean hasMovedView(
+      CatalogEditor editor, Route earlierRoute, Deployment current, String view) {
+    Route route = current.findRoute(earlierRoute.manifestId());
+    return route != null
+        && route.viewIds().stream()
+            .filter(id -> !earlierRoute.viewIds().contains(id))
+            .anyMatch(id -> editor.views.get(id).name().name().equals(view));
   }
 
   private static boolean isAdmitted(CatalogEditor editor, String name, String manifestId) {
