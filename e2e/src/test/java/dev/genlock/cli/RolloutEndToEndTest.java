@@ -88,6 +88,22 @@ class RolloutEndToEndTest extends CheckedClusterTest {
   }
 
   @Test
+  void explainedReadDoesNotCountAsUseOfTheDeployment() throws IOException {
+    Path manifest = cluster.applyView("explained", "s");
+    cluster.runForJson("promote", "explained", manifest);
+    cluster.runForJson("get", "explained", manifest, "restaurant_id=404", "--explain");
+
+    assertThat(
+            cluster
+                .runForJson("status")
+                .path("deployments")
+                .valueStream()
+                .filter(deployment -> deployment.path("name").asString().equals("explained"))
+                .map(deployment -> deployment.at("/manifests/0").hasNonNull("last_read")))
+        .containsExactly(false);
+  }
+
+  @Test
   void missingValuesHaveAStatusAndNoDefault() throws IOException {
     cluster.applyView("sparse", "min");
     cluster.runForJson(

@@ -48,7 +48,10 @@ public final class GetCommand extends GatewayCommand {
       description = "A request field that all entities share; null without a VALUE. Repeatable.")
   private @Nullable Map<String, @Nullable String> request;
 
-  @Option(names = "--explain", description = "Say why each missing value is missing.")
+  @Option(
+      names = "--explain",
+      description =
+          "Say why each missing value is missing. No watch or statistic counts this read.")
   private boolean explain;
 
   @Override
@@ -78,6 +81,7 @@ public final class GetCommand extends GatewayCommand {
       }
       String[] parts = target.split("=", 2);
       body.put("deployment", parts[0]).put("manifest", ManifestArgument.parse(parts[1]).id());
+      body.put("diagnostic", explain);
     }
     List<Map<String, String>> entities =
         parseEntities(arguments.subList(keyIndex, arguments.size()));
