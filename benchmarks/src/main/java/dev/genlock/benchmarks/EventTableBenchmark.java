@@ -151,7 +151,8 @@ public final class EventTableBenchmark implements AutoCloseable {
   /** Reads until every large key has asked for its summary. */
   private void summarizeKeys() {
     long buildNanos = 0;
-    for (int round = 0; round < 20 && !largeKeys.isEmpty(); round++) {
+    // A table starts only a few hundred summaries in each round.
+    for (int round = 0; round < 40 + keyCount / 128 && !largeKeys.isEmpty(); round++) {
       long startNanos = getCpuNanos();
       maintainer.update(
           consumer -> consumer.accept(table, List.of(selection.transform())), NOW_MICROS);
