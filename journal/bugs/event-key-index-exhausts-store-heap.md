@@ -10,4 +10,4 @@
 
 **Test.** `AggregateReadsTest.largeKeyIsOnTheHeapOnlyWhileItHasASummary`, `EventTableTest.keyWithManyChunksGrowsAndShrinksInAnyOrder`.
 
-**Cost.** About 5% more table memory for such keys, and two more lookups in a read without a summary.
+**Cost.** 5 to 12% more table memory for such keys, and two more lookups in a read without a summary.

@@ -6,8 +6,8 @@
 
 **Cause.** One list served all steps, and its rescan ended early only once it was full.
 
-**Fix.** The steps that the list reaches have lists of their own. A rescan stays in its step, and ends once it has as many elements as that step had. Older steps are scanned only when the list needs them.
+**Fix.** The two newest steps have lists of their own, and all older ones share a third. A rescan stays within one of those, and ends once it has as many elements as that list had. A list for every step was [too large](unfilled-list-exhausts-summaries.md).
 
 **Test.** `SummaryTest.retractionFromAListReadsAtMostItsTile`; `OracleAgreementTest` covers the results.
 
-**Cost.** Up to twice the heap for a full list, and one list for each step if `last_distinct` has fewer values than its limit. A `lifetime` window is one step, so a value that leaves it still costs a full scan.
+**Cost.** Up to four times the heap for a list. Retracting a listed event of an older step, or of a `lifetime` window, still scans back to the list's oldest element, or through the window if its value disappears.

@@ -63,15 +63,6 @@ final class ListState extends State {
     return size;
   }
 
-  boolean isFull() {
-    return size == events.length;
-  }
-
-  /** Returns the time of the last element of a list that is not empty. */
-  long getLastMicros() {
-    return events[size - 1].timeMicros;
-  }
-
   @Override
   void mergeInputs(State source, long tileIndex) {
     ListState list = (ListState) source;

@@ -1,96 +1,119 @@
 package dev.genlock.aggregate;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The summary of {@code last}, {@code last_n} and {@code last_distinct}: one list for all tiles,
- * which a read truncates at its window's start. The tiles that it reaches also have lists of their
- * own, so that a retraction rescans only its tile. An older tile is scanned once it is needed.
+ * which a read truncates at its window's start. Most retractions concern recent events, so the
+ * newest tiles also have lists of their own and are rescanned alone. All older tiles share one.
+ *
+ * <p>A list that awaits a rescan still gets every insertion. The rescan's result cannot be longer,
+ * so it ends once it has that size.
  */
 final class RecentSummary extends RescanSummary {
-  private final ListState list;
+  private static final int RECENT_TILE_COUNT = 2;
 
-  /** By row. Null for a tile that precedes the end of a full {@link #list}. */
+  private ListState list;
+
+  /** By row. Null for a tile before {@link #firstRecentTileIndex}. */
   private final List<@Nullable ListState> tileLists = new ArrayList<>();
+
+  private long firstRecentTileIndex = Long.MIN_VALUE;
+  private ListState olderList;
+
+  /** Whether {@link #olderList} has a retracted event. It is rescanned once it is needed. */
+  private boolean isOlderListStale;
 
   RecentSummary(Accumulator accumulator) {
     super(accumulator, 0);
     list = new ListState(accumulator);
+    olderList = new ListState(accumulator);
   }
 
   @Override
   public long estimateByteCount() {
-    long eventCount = accumulator.limit;
-    for (ListState tileList : tileLists) {
-      eventCount += tileList == null ? 0 : tileList.getSize();
+    long eventCount = (long) list.getSize() + olderList.getSize();
+    for (int row = rowCount - 1; row >= 0 && tileLists.get(row) != null; row--) {
+      eventCount += getList(row).getSize();
     }
-    return super.estimateByteCount() + eventCount * (2L * OBJECT_BYTES + maxInputLength);
+    return super.estimateByteCount()
+        + (RECENT_TILE_COUNT + 2L) * Long.BYTES * accumulator.limit
+        + eventCount * (2L * OBJECT_BYTES + maxInputLength);
   }
 
   @Override
   void addToState(int row, Event event) {
     list.addInput(event);
-    recordInput(row, event);
+    getList(row).addInput(event);
   }
 
   @Override
   void recordInput(int row, Event event) {
-    ListState tileList = tileLists.get(row);
-    if (tileList != null) {
-      tileList.addInput(event);
-    }
+    addToState(row, event);
   }
 
   @Override
   boolean subtractFromState(int row, Event event) {
-    ListState tileList = tileLists.get(row);
-    return tileList == null || tileList.subtractInput(event);
+    if (tileLists.get(row) != null) {
+      return getList(row).subtractInput(event);
+    }
+    isOlderListStale |= !olderList.subtractInput(event);
+    if (!list.subtractInput(event)) {
+      startPrefixRescan(firstRecentTileIndex - 1);
+    }
+    return true;
   }
 
-  /** The tile's earlier list has had every insertion, so the new one cannot be longer. */
   @Override
   boolean isRescanComplete(int row, State state) {
-    ListState tileList = tileLists.get(row);
-    return ((ListState) state).getSize()
-        >= (tileList == null ? accumulator.limit : tileList.getSize());
+    return ((ListState) state).getSize() >= getList(row).getSize();
   }
 
   @Override
   void mergeInputs(int row, State rollup) {
     list.mergeInputs(rollup, getTileIndex(row));
-    ListState tileList = tileLists.get(row);
-    if (tileList != null) {
-      tileList.mergeInputs(rollup, getTileIndex(row));
-    }
+    getList(row).mergeInputs(rollup, getTileIndex(row));
   }
 
   @Override
   void replaceState(int row, State state) {
-    tileLists.set(row, (ListState) state);
-  }
-
-  @Override
-  void onRescansFinished() {
-    list.clear();
-    for (int row = rowCount - 1; row >= 0 && !list.isFull(); row--) {
-      ListState tileList = tileLists.get(row);
-      if (tileList == null) {
-        startRescan(row);
-        return;
-      }
-      list.mergeInputs(tileList, getTileIndex(row));
+    if (row == PREFIX_ROW) {
+      olderList = (ListState) state;
+      isOlderListStale = false;
+    } else {
+      tileLists.set(row, (ListState) state);
     }
   }
 
   @Override
+  void onRescansFinished() {
+    ListState merged = new ListState(accumulator);
+    for (int row = rowCount - 1; row >= 0 && tileLists.get(row) != null; row--) {
+      merged.mergeInputs(getList(row), getTileIndex(row));
+    }
+    if (merged.getSize() < list.getSize()) {
+      if (isOlderListStale) {
+        startPrefixRescan(firstRecentTileIndex - 1);
+        return;
+      }
+      merged.mergeInputs(olderList, firstRecentTileIndex);
+    }
+    list = merged;
+  }
+
+  @Override
   void onRowInserted(int row) {
-    tileLists.add(row, new ListState(accumulator));
-    if (list.isFull()) {
-      int endRow = findRow(accumulator.getTileIndex(list.getLastMicros()));
-      Collections.fill(tileLists.subList(0, endRow), null);
+    tileLists.add(
+        row, getTileIndex(row) < firstRecentTileIndex ? null : new ListState(accumulator));
+    // The range of a pending rescan must not change.
+    for (int older = 0; !needsRepair() && older < rowCount - RECENT_TILE_COUNT; older++) {
+      ListState tileList = tileLists.set(older, null);
+      if (tileList != null) {
+        olderList.mergeInputs(tileList, getTileIndex(older));
+        firstRecentTileIndex = getTileIndex(older) + 1;
+      }
     }
   }
 
@@ -102,5 +125,10 @@ final class RecentSummary extends RescanSummary {
   @Override
   void finishSuffix(int row, Window window, long readMicros, AggregateResult result) {
     list.finishFrom(window.getStartMicros(readMicros), result);
+  }
+
+  private ListState getList(int row) {
+    ListState tileList = row == PREFIX_ROW ? null : tileLists.get(row);
+    return tileList == null ? olderList : tileList;
   }
 }

@@ -12,13 +12,21 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class RescanSummary extends Summary {
 
+  /** Stands for the row of a state that covers all tiles up to one. */
+  static final int PREFIX_ROW = -1;
+
   private final class Rescan {
     final long tileIndex;
+
+    /** Whether it also covers all earlier tiles. */
+    final boolean isPrefix;
+
     final State state = accumulator.createState();
     final Event position = new Event();
     final Event event = new Event();
 
-    Rescan(long tileIndex) {
+    Rescan(long tileIndex, boolean isPrefix) {
+      this.isPrefix = isPrefix;
       this.tileIndex = tileIndex;
       restart();
     }
@@ -35,12 +43,13 @@ abstract class RescanSummary extends Summary {
 
     /** Returns the unused part of {@code maxEventCount}, or -1 if events remain. */
     int scanEvents(int row, EventCursor cursor, int maxEventCount) {
+      long firstTileIndex = isPrefix ? minTileIndex : tileIndex;
       cursor.seekBefore(position);
       for (int remainingCount = maxEventCount - 1; remainingCount >= 0; remainingCount--) {
         if (isRescanComplete(row, state)
             || !cursor.readPrevious(event)
-            || accumulator.getTileIndex(event.timeMicros) < tileIndex) {
-          state.mergeRollups(cursor, tileIndex, tileIndex);
+            || accumulator.getTileIndex(event.timeMicros) < firstTileIndex) {
+          state.mergeRollups(cursor, firstTileIndex, tileIndex);
           return remainingCount;
         }
         state.add(event);
@@ -79,11 +88,16 @@ abstract class RescanSummary extends Summary {
   /** Called after the last pending rescan. It may start another. */
   void onRescansFinished() {}
 
-  final void startRescan(int row) {
+  /** Rescans all tiles up to {@code lastTileIndex}, for {@link #PREFIX_ROW}. */
+  final void startPrefixRescan(long lastTileIndex) {
+    addRescan(new Rescan(lastTileIndex, true));
+  }
+
+  private void addRescan(Rescan rescan) {
     if (rescans == null) {
       rescans = new ArrayList<>();
     }
-    rescans.add(new Rescan(getTileIndex(row)));
+    rescans.add(rescan);
   }
 
   @Override
@@ -105,7 +119,7 @@ abstract class RescanSummary extends Summary {
     Rescan rescan = findRescan(row);
     if (rescan == null) {
       if (!subtractFromState(row, event)) {
-        startRescan(row);
+        addRescan(new Rescan(getTileIndex(row), false));
       }
     } else if (rescan.hasPassed(event) && !rescan.state.subtractInput(event)) {
       rescan.restart();
@@ -129,8 +143,8 @@ abstract class RescanSummary extends Summary {
     int remainingCount = maxItemCount;
     while (rescans != null && remainingCount > 0) {
       Rescan rescan = rescans.getLast();
-      int row = findRow(rescan.tileIndex);
-      if (isRowOfTile(row, rescan.tileIndex)) {
+      int row = rescan.isPrefix ? PREFIX_ROW : findRow(rescan.tileIndex);
+      if (rescan.isPrefix || isRowOfTile(row, rescan.tileIndex)) {
         remainingCount = rescan.scanEvents(row, cursor, remainingCount);
         if (remainingCount < 0) {
           return;
@@ -148,7 +162,9 @@ abstract class RescanSummary extends Summary {
   private @Nullable Rescan findRescan(int row) {
     if (rescans != null) {
       for (Rescan rescan : rescans) {
-        if (rescan.tileIndex == getTileIndex(row)) {
+        if (rescan.isPrefix
+            ? getTileIndex(row) <= rescan.tileIndex
+            : getTileIndex(row) == rescan.tileIndex) {
           return rescan;
         }
       }

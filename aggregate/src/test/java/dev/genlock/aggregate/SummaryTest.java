@@ -59,6 +59,19 @@ class SummaryTest {
   }
 
   @Test
+  void listThatNeverFillsKeepsNoValuesOfOlderTiles() {
+    Accumulator accumulator =
+        TestFeature.of(AggregateFunction.LAST_DISTINCT, INT64).createAggregate().accumulator();
+    TestKey key = new TestKey(accumulator);
+
+    for (long tile = 0; tile < 400; tile++) {
+      key.put(new TestEvent(tile * MINUTE, tile, 1L));
+    }
+
+    assertThat(key.summary.estimateByteCount()).isLessThan(400L * Summary.OBJECT_BYTES / 2);
+  }
+
+  @Test
   void retractingOneOfEqualMaximaNeedsNoRepair() {
     TestKey key =
         new TestKey(TestFeature.of(AggregateFunction.MAX, INT64).createAggregate().accumulator());
