@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -12,14 +13,31 @@ import org.junit.jupiter.api.io.TempDir;
 class BuildScriptTest {
   @TempDir Path checkout;
 
-  @Test
-  void buildAfterAnInterruptedOneDoesNotReuseItsTruncatedJar() throws Exception {
+  @BeforeEach
+  void createCheckout() throws IOException {
     Files.copy(Path.of("../genlock"), checkout.resolve("genlock"));
     Files.createDirectories(checkout.resolve("client/src/main"));
     Files.createDirectories(checkout.resolve("scripts"));
     Files.createFile(checkout.resolve("pom.xml"));
     Files.createFile(checkout.resolve("client/pom.xml"));
     Files.createFile(checkout.resolve("scripts/find-jdk.sh"));
+  }
+
+  @Test
+  void buildStartsWithoutTheJarsOfAnEarlierVersion() throws Exception {
+    Files.createFile(Files.createDirectory(checkout.resolve(".build")).resolve("maven-succeeded"));
+    Path output = Files.createDirectories(checkout.resolve("client/target/launcher"));
+    Path jar = Files.createFile(output.resolve("genlock-client-0.1.0.jar"));
+    Path classes = Files.createDirectory(output.resolve("classes"));
+
+    runBuild("exit 1");
+
+    assertThat(jar).doesNotExist();
+    assertThat(classes).exists();
+  }
+
+  @Test
+  void buildAfterAnInterruptedOneDoesNotReuseItsTruncatedJar() throws Exception {
     Path jar = checkout.resolve("client/target/launcher/client.jar");
 
     runBuild(
