@@ -23,6 +23,8 @@ Each file records one design decision: the problem, the options with their measu
 - [How the benchmark finds where the time goes](time-breakdown.md)
 - [Setting up Valkey as the peer](valkey-peer.md)
 - [Where the time of a dense read goes, on one machine](where-the-time-goes.md)
+- [What the fixes of 0.4.1 cost](cost-of-0.4.1.md)
+- [The upgrade to 0.4.1](upgrade-to-0.4.1.md)
 
 ## The registry
 
@@ -43,6 +45,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Recovery after losing a majority of registry disks](salvage.md)
 - [Slow commands and the leader's loop](slow-commands.md)
 - [Testing the upgrade to 0.4.0](upgrade-fixtures.md)
+- [One clock for each machine](one-clock-per-machine.md)
 
 ## Rollouts and the gate
 
@@ -58,6 +61,8 @@ Each file records one design decision: the problem, the options with their measu
 - [Rates of missing values, and explanations](read-statistics.md)
 - [What rollouts cost reads](rollout-cost.md)
 - [Stated intervals instead of inferred continuity](stated-intervals.md)
+- [The gate passes only on evidence](gate-evidence.md)
+- [Bugs of the fence and of retries that stay open](open-limits-of-the-fence.md)
 
 ## Replication and scale
 
@@ -85,6 +90,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Excluding a slow node](slow-nodes.md)
 - [The run on 1,000 machines](thousand-machines.md)
 - [Witnessed commits](witnessed-commit.md)
+- [The voters as the last readers of a delayed shard](voters-as-fallback.md)
 
 ## Storage
 
@@ -111,6 +117,8 @@ Each file records one design decision: the problem, the options with their measu
 - [Bytes per row, and a store's resident memory](store-memory.md)
 - [Torn writes and failed syncs](torn-writes.md)
 - [Tuning the write path](write-path.md)
+- [A budget for each store's disk](disk-budget.md)
+- [Large keys in table memory](large-keys-in-table-memory.md)
 
 ## Reads and clients
 
@@ -148,6 +156,7 @@ Each file records one design decision: the problem, the options with their measu
 - [The speed of a training set](training-speed.md)
 - [Evaluating transforms](transform-evaluation.md)
 - [One conversion of values](value-conversion.md)
+- [The history records the removals of expired rows](history-records-removals.md)
 
 ## Loading and streaming
 
@@ -163,6 +172,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Decoding Kafka records in parallel](kafka-speed.md)
 - [The primary refuses a record of a second partition](partition-tags.md)
 - [Value checks of loads, and last reads of features](value-checks.md)
+- [Kafka order across writers](kafka-order-across-writers.md)
 
 ## Testing
 
@@ -182,3 +192,4 @@ Each file records one design decision: the problem, the options with their measu
 - [Five simulator seeds that fail in 0.2.0](simulator-seeds-of-0.2.0.md)
 - [Whether tests guard the branches on cluster version 3](version-branch-mutants.md)
 - [Do the recorded logs guard every version branch?](version-branches.md)
+- [Checks that release 0.4.1 changed](changed-checks-of-0.4.1.md)

@@ -1,0 +1,23 @@
+# What the fixes of 0.4.1 cost
+
+Three alternating runs of 0.4.0 (5cdc94db) and of d027fb7d, on an otherwise idle VM with 32 AMD EPYC vCPUs:
+
+```sh
+./genlock bench --workload dense.yaml --set entities.customer.key_count=150000 --warmup 22 --duration 20 --rate 600000
+```
+
+| | 0.4.0 | d027fb7d |
+|---|---|---|
+| Read p50, ms | 0.72, 0.69, 0.61 | 0.61, 0.58, 0.60 |
+| Worst window's read p99, ms | 6.75, **27.78**, 5.44 | 6.72, 4.61, 6.98 |
+| Server CPU per vector, µs | 16.2, 16.2, 16.5 | 16.5, 16.5, 16.7 |
+| Client CPU per vector, µs | 23.2, 23.6, 24.6 | 24.2, 24.4, 24.6 |
+| Write p99, ms | 239, 107, 153 | 147, 132, 241 |
+| Resident memory with 4.08 GB of tables, GB | 9.88, 9.87, 9.80 | 9.23, 9.42, 9.33 |
+| Failed reads in the warm-up | 2,877, 2,577, 9,596 | 6,597, 11,240, 124 |
+| The vCPUs' wait for the host, s | 55, 87, 14 | 26, 8, 6 |
+
+No read failed after the warm-up, and none was wrong. The server's CPU per vector is about 2% higher. The host disturbed the runs of 0.4.0 more, so the latencies show no difference. The cause of the lower memory is unknown.
+Both releases fail reads in the warm-up, nearly always with "a shard has no reachable reader". That was not traced.
+
+This workload has no aggregates, Kafka, history node or fault. The costs of those fixes were not measured; each bug's file states what it adds.
