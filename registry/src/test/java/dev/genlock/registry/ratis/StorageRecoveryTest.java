@@ -112,6 +112,7 @@ class StorageRecoveryTest {
 
   @Test
   void finishesAnInterruptedTruncation() throws IOException {
+    Files.createFile(files.getTermFile());
     writeSegment("log_0-5", 0, 6);
     try (GroupStorage storage = GroupStorage.open(files, _ -> {})) {
       storage.recordTruncation(2);
@@ -120,11 +121,13 @@ class StorageRecoveryTest {
 
     GroupStorage.open(files, _ -> {}).close();
 
-    assertThat(files.getLogDirectory().toFile().list()).containsExactly("log_0-1");
+    assertThat(files.getLogDirectory().toFile().list())
+        .containsExactlyInAnyOrder("log_0-1", "raft-meta");
   }
 
   @Test
   void opensEveryTornFormOfTheBounds() throws IOException {
+    Files.createFile(files.getTermFile());
     writeSegment("log_inprogress_0", 0, 3);
     for (int length : List.of(15, 16, 26, 512, 527, 528, 538)) {
       byte[] torn = LogBounds.encodeFile(1, 0, 2);
