@@ -99,6 +99,9 @@ public final class RegistryNode implements LogListener {
 
   private boolean takeoverPending;
 
+  /** True once a leader is named, and the entries that were queued by then are applied. */
+  private boolean hasAppliedLog;
+
   /** Creates a node that also runs its slow work on {@code loop}. */
   public RegistryNode(
       RegistryNodeSettings settings,
@@ -330,6 +333,7 @@ public final class RegistryNode implements LogListener {
       return;
     }
     leaderAddress = newLeaderAddress;
+    loop.execute(() -> hasAppliedLog = newLeaderAddress != null);
     redirections.handleLeaderChange();
     if (isNamedLeader()) {
       startTakeover();
@@ -367,16 +371,13 @@ public final class RegistryNode implements LogListener {
 
   private ClusterClock.Members describeClockMembers() {
     List<Address> storeAddresses =
-        getImage().nodes().values().stream()
-            .filter(NodeInfo::live)
-            .map(NodeInfo::peerAddress)
-            .toList();
+        getImage().nodes().values().stream().map(NodeInfo::peerAddress).toList();
     return new ClusterClock.Members(
         settings.registryAddresses().size(),
         storeAddresses.size(),
         Stream.concat(settings.registryAddresses().stream(), storeAddresses.stream())
             .anyMatch(address -> !address.host().equals(settings.address().host())),
-        leaderAddress != null);
+        hasAppliedLog);
   }
 
   /**

@@ -60,12 +60,12 @@ public final class ClusterClock {
    * The nodes whose clocks may be read.
    *
    * @param registryCount the registry nodes, with this one
-   * @param storeCount the live store nodes
+   * @param storeCount the store nodes, with the failed ones
    * @param hasOtherHost whether the address of any of them has another host than this node's
-   * @param hasLeader false while no leader is named, so that the log may not be applied
+   * @param hasAppliedLog false while the store nodes and the last commit may be unknown
    */
   public record Members(
-      int registryCount, int storeCount, boolean hasOtherHost, boolean hasLeader) {}
+      int registryCount, int storeCount, boolean hasOtherHost, boolean hasAppliedLog) {}
 
   public ClusterClock(EventLoop loop, Supplier<Members> getMembers) {
     this.loop = loop;
@@ -232,7 +232,7 @@ public final class ClusterClock {
    */
   private boolean mayStartAlone(List<Long> offsets, long nowMicros) {
     Members members = getMembers.get();
-    if (!members.hasLeader || !hasRegistryMajority(members)) {
+    if (!members.hasAppliedLog || !hasRegistryMajority(members)) {
       peerWaitStartMicros = UNKNOWN;
       return false;
     }

@@ -12,11 +12,16 @@ public final class StoreClock {
 
   /** Passes {@code node} the time of {@code loop}, as a store node on another machine would. */
   public static void sendReading(RegistryNode node, EventLoop loop) {
+    sendReading(node, loop, 60_000_000_000L);
+  }
+
+  /** With a {@code monotonicOffsetNanos} of 0, the store node is on the machine of {@code node}. */
+  public static void sendReading(RegistryNode node, EventLoop loop, long monotonicOffsetNanos) {
     long nowNanos = loop.getNanoTime();
     byte[] frame =
         MessageCodec.encodeFrame(
             new NodeMessage.WallTimeReply(
-                "store", nowNanos, nowNanos + 60_000_000_000L, loop.getWallTimeMicros()));
+                "store", nowNanos, nowNanos + monotonicOffsetNanos, loop.getWallTimeMicros()));
     node.accept(new DiscardingConnection(loop)).onFrame(frame, 0, frame.length);
   }
 

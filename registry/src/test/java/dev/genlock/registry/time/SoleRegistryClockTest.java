@@ -11,6 +11,7 @@ import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.registry.node.RegistryNode;
 import dev.genlock.registry.state.LogEntry;
 import dev.genlock.registry.testing.FakeStoreNode;
+import dev.genlock.registry.testing.StoreClock;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,6 +203,37 @@ class SoleRegistryClockTest {
     registry.loop.runForMillis(100);
 
     assertThat(store.getReceived(RegistryMessage.WallTimeQuery.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedNodeTakesNoTimeFromItsOwnMachineWhileOtherHostsAreSilent(boolean isLogQueued) {
+    TestRegistry registry = new TestRegistry(3);
+    if (!isLogQueued) {
+      registry.stores.forEach(
+          (id, store) -> {
+            store.sendMessage(new NodeMessage.Stopped(id, store.getIncarnation(), "terminated"));
+            registry.loop.runForMillis(10);
+            store.kill();
+          });
+      registry.loop.runUntil(
+          10_000, () -> registry.stores.keySet().stream().noneMatch(registry::isLive));
+    }
+    List<byte[]> entries = List.copyOf(registry.committedEntries);
+    registry.loop.setWallErrorMicros(40 * DAY_MICROS);
+    List<byte[]> appendedEntries = new ArrayList<>();
+    RegistryNode restarted = registry.createNode(appendedEntries::add);
+    restarted.start();
+    StoreClock.sendReading(restarted, registry.loop, 0);
+    registry.loop.execute(() -> entries.forEach(restarted::apply));
+    if (!isLogQueued) {
+      registry.loop.runForMillis(1);
+    }
+
+    restarted.onLeaderChanged(TestRegistry.ADDRESS);
+    registry.loop.runForMillis(4000);
+
+    assertThat(appendedEntries).isEmpty();
   }
 
   /** Returns a registry with three store nodes, of which some share its machine. */
