@@ -10,3 +10,17 @@
 | `ContinuityStepTest` | A converted source without `writtenCovered` may get `SNAPSHOT_OUTDATED`. Four recorded states do. | Their as-of times are older than `max_lag`. They passed only through [the invented push](bugs/upgrade-invents-push-input.md). No refused state may pass. |
 | `KeyGateTest.pushesBesideOtherEntitiesNeedADeclarationThatReachesThem` | `--until now` no longer covers later pushes. | [Stricter](bugs/known-declaration-covers-five-minutes.md). |
 | `EventLoadTest.statesFromWhenItIsComplete` | The default start of a snapshot has a test of its own. | Its file had a pause of four days, across which [nothing is complete](bugs/stray-event-completes-windows.md). |
+
+## Other areas
+
+Independent tests compared these with their earlier forms, unless a row says otherwise.
+
+| Check | Change | As strict? |
+|---|---|---|
+| `ChangeStreamTest.nullArrayOfAnUpdateNeedsTheOldRow` | A null array beside an old row that has only its key must now stop the node. | It had demanded [the bug](bugs/debezium-large-text-array-becomes-null.md). |
+| `RecordOrderTest` | One lookup for a delete, instead of none | No, by design: that lookup is the fix. |
+| `SoleRegistryClockTest` | The case without any store node starts with one, which then fails. | No: a sole registry node now has no time until a store node has answered. |
+| `CoordinatorTest.promotionWhoseReplacedRouteChangedMeanwhileNeedsNewEvidence` | It expects `CONFLICT`, because its retry undid a rollback. | Not at first, when it lost the check of outdated evidence. Its later form was not compared. |
+| `PromotionWatchTest`, the restart of all nodes | The crash follows after 10 s instead of 3 s. | No: clients now repeat recent counts, so an earlier crash loses none. That case has no test of its own. |
+| `PublicationPacerTest`, `PacketCostMeterTest` | They follow the new floor and the new measurement. | Not compared |
+| `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Unchanged for the earlier archives |

@@ -1,6 +1,6 @@
 # The independent fault check of 0.4.0
 
-A tester who wrote none of the code listed the promises of the brief and the manual, recorded what clients sent and received under faults, and checked the record against each promise.
+An independent check listed the promises of the brief and the manual, recorded what clients sent and received under faults, and checked the record against each promise.
 The load program and the checker share no code with `harness`, and are not in this repository. No read returned a wrong value. The check found two bugs in `skew` and one in watches, all fixed, and one open limit of the registry.
 
 ## Method

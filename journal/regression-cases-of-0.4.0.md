@@ -1,6 +1,6 @@
 # The regression cases on release 0.4.0
 
-Independent testers wrote 245 scripts, one for each bug of 0.2.0 and 0.3.0. Each starts real processes. They are kept outside the repository, and had not run as a whole since the redesigns of 0.4.0.
+Independent tests left 245 scripts, one for each bug of 0.2.0 and 0.3.0. Each starts real processes. They are kept outside the repository, and had not run as a whole since the redesigns of 0.4.0.
 
 ## Result at 5cdc94db
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.serving.ClientReply;
-import dev.genlock.protocol.serving.ClientRequest;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,15 +26,6 @@ class ChangeTimeTest extends SourceClusterFixture {
 
     assertThat(changes.commits()).isEmpty();
     assertThat(changes.timeMicros()).isGreaterThan(nowMicros - 500_000);
-  }
-
-  private ClientReply.Changes readChanges(Roster roster, long afterIndex) {
-    return awaitResult(
-        client
-            .getHistoryClient()
-            .readChanges(
-                roster.keyspaceId(),
-                new ClientRequest.ReadChanges(roster.shardId(), afterIndex, 0, false)));
   }
 
   @Test

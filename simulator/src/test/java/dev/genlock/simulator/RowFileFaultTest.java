@@ -13,7 +13,6 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DataVersionsReply;
 import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.serving.ClientReply;
-import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.simulator.machine.SimulatedDisk;
 import dev.genlock.simulator.machine.WriteFault;
 import java.time.Instant;
@@ -305,15 +304,6 @@ class RowFileFaultTest extends SourceClusterFixture {
               .thenCompose(load -> load.writeAsync(rows).thenApply(_ -> load))
               .thenCompose(ReplaceLoad::sealAsync);
         });
-  }
-
-  private ClientReply.Changes readChanges(Roster roster, long afterIndex) {
-    return awaitResult(
-        client
-            .getHistoryClient()
-            .readChanges(
-                roster.keyspaceId(),
-                new ClientRequest.ReadChanges(roster.shardId(), afterIndex, 0, false)));
   }
 
   private void rollBack(int version) {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.ReplaceLoad;
 import dev.genlock.client.SourceWriter;
+import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.simulator.machine.Scheduler;
 import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.store.replication.VisibilitySettings;
@@ -164,6 +167,15 @@ abstract class SourceClusterFixture {
     CompletableFuture<?> write = writeAllKeys();
     runForMillis(millis);
     assertThat(write).as("a write to every shard").isCompleted();
+  }
+
+  ClientReply.Changes readChanges(Roster roster, long afterIndex) {
+    return awaitResult(
+        client
+            .getHistoryClient()
+            .readChanges(
+                roster.keyspaceId(),
+                new ClientRequest.ReadChanges(roster.shardId(), afterIndex, 0, false)));
   }
 
   void runForMillis(int millis) {

@@ -22,11 +22,21 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source with {@link #KEY_COUNT} rows switches to an empty snapshot. */
 class VersionSwitchTest extends SourceClusterFixture {
   private static final List<Map<String, Integer>> KEYS =
       IntStream.range(0, KEY_COUNT).mapToObj(key -> Map.of("id", key)).toList();
+
+  private static final String WIDER_SOURCE =
+      """
+      sources:
+        - {name: orders, entities: [customer], timestamp_field: time, initial_load: none,
+           max_lag: never, columns: [{name: text, type: string}, {name: note, type: string}]}
+      views:
+        - {name: wide_view, source: orders, max_staleness: never, features: [{name: text, type: string}]}
+      """;
 
   private FeatureReader reader;
 
@@ -47,9 +57,12 @@ class VersionSwitchTest extends SourceClusterFixture {
                 List.of("pickup=orders_view@1:text", "dropoff=orders_view@1:text"), false));
     callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", manifest.id()), 0.0));
     reader = awaitResult(client.openReaderAsync("eta", manifest));
-    List<String> keyNames = reader.getKeyColumns().stream().map(KeyColumn::name).toList();
-    CompletableFuture<?> seal = sealEmptyLoad();
 
+    assertUnmixedAliasesUntil(sealEmptyLoad());
+  }
+
+  private void assertUnmixedAliasesUntil(CompletableFuture<?> seal) {
+    List<String> keyNames = reader.getKeyColumns().stream().map(KeyColumn::name).toList();
     while (!seal.isDone()) {
       List<CompletableFuture<FeatureVector>> reads =
           IntStream.range(1, KEY_COUNT)
@@ -62,6 +75,31 @@ class VersionSwitchTest extends SourceClusterFixture {
           .allMatch(vector -> vector.isPresent(0) == vector.isPresent(1));
     }
     awaitResult(seal);
+  }
+
+  @Test
+  @ExpectedToFail(value = "generations-mix-data-versions", withExceptions = AssertionError.class)
+  void generationsOfOneSourceHaveOneDataVersion() {
+    startCluster(6);
+    callAdmin(
+        new AdminRequest.Apply(
+            List.of(new AdminRequest.DefinitionFile("wide.yaml", WIDER_SOURCE))));
+    runForMillis(3000);
+    writer = awaitResult(client.openWriterAsync("orders", 2, null));
+    awaitResult(
+        writer.writeAsync(
+            IntStream.range(0, KEY_COUNT)
+                .mapToObj(key -> Map.of("id", key, "time", getNow(), "text", "a", "note", "b"))
+                .toList()));
+    runForMillis(3000);
+    Manifest manifest =
+        callAdmin(
+            new AdminRequest.CreateManifest(
+                List.of("old=orders_view@1:text", "new=wide_view@1:text"), false));
+    callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", manifest.id()), 0.0));
+    reader = awaitResult(client.openReaderAsync("eta", manifest));
+
+    assertUnmixedAliasesUntil(sealEmptyLoad());
   }
 
   @Test
@@ -116,7 +154,8 @@ class VersionSwitchTest extends SourceClusterFixture {
                 .getDataVersionClient()
                 .beginReplaceAsync(
                     writer,
-                    new AdminRequest.BeginReplace("orders", 1, asOf, asOf, 0, 0, 1.0, List.of()),
+                    new AdminRequest.BeginReplace(
+                        "orders", writer.getSource().number(), asOf, asOf, 0, 0, 1.0, List.of()),
                     AdminOptions.DEFAULT));
     return emptyLoad.sealAsync();
   }
