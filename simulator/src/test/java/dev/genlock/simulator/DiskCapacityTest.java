@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No command fills a disk: it ends or is refused, and another source is served meanwhile. */
 class DiskCapacityTest extends SourceClusterFixture {
@@ -104,6 +105,42 @@ class DiskCapacityTest extends SourceClusterFixture {
     for (int count = 0; count < 300; count++) {
       awaitResult(writer.writeAsync(createRows(KEY_COUNT, 10, TEXT)));
     }
+    assertClusterIsHealthy();
+  }
+
+  @Test
+  @ExpectedToFail(value = "stream-fills-follower-disks", withExceptions = AssertionError.class)
+  void streamStopsNoFollowerOfAPrimaryWithALargerDisk() {
+    startLimitedCluster(1, 2, TABLE_BYTES);
+    setCapacity(getStore(1), 10 * TABLE_BYTES);
+
+    for (int key = KEY_COUNT; key < 2 * ROW_COUNT && stopCount.get() == 0; key += 10) {
+      CompletableFuture<?> write = writer.writeAsync(createRows(key, 10, TEXT));
+      runUntil(() -> write.isDone() || stopCount.get() > 0);
+      // The budget is updated once per tick, so the growth in a tick must be below the reserve.
+      runForMillis(25);
+    }
+
+    assertClusterIsHealthy();
+  }
+
+  @Test
+  @ExpectedToFail(value = "small-sources-take-erasure-space", withExceptions = AssertionError.class)
+  void smallSourcesLeaveRoomForAnErasure() {
+    startLimitedCluster(1, 2, TABLE_BYTES);
+    List<SourceWriter> writers =
+        IntStream.range(0, 50).mapToObj(index -> createSource("small" + index)).toList();
+    CompletableFuture<?> write = CompletableFuture.completedFuture(null);
+    for (int index = 0; !write.isCompletedExceptionally(); index++) {
+      write = writers.get(index % writers.size()).writeAsync(createRows(5 * index, 5, TEXT));
+      runUntil(write::isDone);
+    }
+
+    long epoch = callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("0")))).epoch();
+    runForMillis(60_000);
+
+    assertThat(callAdmin(new AdminRequest.GetErasure(epoch)).state())
+        .isEqualTo(ErasureReply.State.PURGED);
     assertClusterIsHealthy();
   }
 

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class AggregateReadsTest {
@@ -317,6 +318,28 @@ class AggregateReadsTest {
     }
 
     assertThat(List.of(hasBuiltSummary(0), hasBuiltSummary(1))).containsExactly(true, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "oversized-summary-evicts-other-sources",
+      withExceptions = AssertionError.class)
+  void summaryThatCannotFitEvictsNoRequiredSummary() {
+    int eventCount = AggregateReads.MAX_SCANNED_EVENT_COUNT + 100;
+    for (int id = 0; id < eventCount; id++) {
+      putEvent(0, nowMicros, id, 1.0, "t");
+    }
+    summarizeKey(0);
+    maintainer = new SummaryMaintainer(slices::add, 2 * findSummary(0).byteCount);
+    for (int id = 0; id < eventCount; id++) {
+      putEvent(1, nowMicros - id % 50 * SECOND, id, 1.0, "t".repeat(100) + id);
+    }
+
+    for (int tick = 0; tick < 10; tick++) {
+      assertThat(readRow(reads, 1)).as("the row of the oversized key 1").isNull();
+      finishRepairs();
+      assertThat(hasBuiltSummary(0)).as("key 0 has its summary at tick %d", tick).isTrue();
+    }
   }
 
   @Test
