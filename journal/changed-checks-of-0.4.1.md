@@ -22,5 +22,6 @@ Independent tests compared these with their earlier forms, unless a row says oth
 | `SoleRegistryClockTest` | The case without any store node starts with one, which then fails. | No: a sole registry node now has no time until a store node has answered. |
 | `CoordinatorTest.promotionWhoseReplacedRouteChangedMeanwhileNeedsNewEvidence` | It expects `CONFLICT`, because its retry undid a rollback. | Not at first, when it lost the check of outdated evidence. Its later form was not compared. |
 | `PromotionWatchTest`, the restart of all nodes | The crash follows after 10 s instead of 3 s. | No: clients now repeat recent counts, so an earlier crash loses none. That case has no test of its own. |
+| `ArchiveStoreTest`, two tests | Only a checkpoint rewrites an archive now, so they save it themselves. | No: they do not show that a checkpoint follows. |
 | `PublicationPacerTest`, `PacketCostMeterTest` | They follow the new floor and the new measurement. | Not compared |
 | `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Unchanged for the earlier archives |

@@ -4,7 +4,7 @@
 
 **Cause.** Avro takes a truncated block for the end of its file, and the reader dropped the lengths that the table states.
 
-**Fix.** Each manifest, data file and delete file must have its stated length. No file states that of the manifest list, so it must name at least as many files as the snapshot's summary counts.
+**Fix.** Each Avro file must have its stated length, or [else](moved-iceberg-table-is-refused.md) its stated number of records. No file states that of the manifest list, so it must name at least as many files as the snapshot's summary counts.
 
 **Test.** `IcebergReaderTest.truncatedFileIsRefusedByName` cuts each of the four kinds at every length after its header.
 

@@ -2,11 +2,18 @@ package dev.genlock.lakehouse;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.TableFileCheck;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
@@ -15,8 +22,10 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +38,26 @@ final class IcebergFileChecks {
    * manifest list. So its counts of files are compared with the snapshot's.
    */
   static void checkManifestList(Snapshot snapshot, FileIO fileIo) {
+    List<ManifestFile> manifests;
     try {
-      snapshot.allManifests(fileIo);
+      manifests = snapshot.allManifests(fileIo);
     } catch (GenlockException e) {
       throw e;
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "the manifest list " + snapshot.manifestListLocation() + " is damaged or missing", e);
+    }
+    for (ManifestFile manifest : manifests) {
+      checkAvroFile(
+          fileIo.newInputFile(manifest.path()),
+          manifest.length(),
+          Stream.of(
+                  manifest.addedFilesCount(),
+                  manifest.existingFilesCount(),
+                  manifest.deletedFilesCount())
+              .filter(Objects::nonNull)
+              .mapToLong(Integer::longValue)
+              .sum());
     }
     checkFileCount(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP, snapshot.dataManifests(fileIo));
     checkFileCount(
@@ -60,24 +82,63 @@ final class IcebergFileChecks {
     }
   }
 
-  static void checkDeleteFile(DeleteFile file, Schema schema) {
-    IcebergFileIo.checkLength(file.location(), file.fileSizeInBytes());
+  /**
+   * Another length than the stated one does not prove damage, because {@code rewrite_table_path}
+   * keeps the old lengths of the files that it rewrites. The records are counted then.
+   */
+  private static void checkAvroFile(InputFile file, long statedLength, long statedRecordCount) {
+    if (file.getLength() == statedLength) {
+      return;
+    }
+    long recordCount = 0;
+    Exception failure = null;
+    try (InputStream input = file.newStream();
+        DataFileStream<Object> records = new DataFileStream<>(input, new GenericDatumReader<>())) {
+      for (; records.hasNext(); recordCount++) {
+        records.next();
+      }
+    } catch (IOException | RuntimeException e) {
+      failure = e;
+    }
+    if (failure != null || recordCount < statedRecordCount) {
+      throw new GenlockException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is damaged: only %d of its %d records can be read; copy it again, or name another snapshot"
+              .formatted(file.location(), recordCount, statedRecordCount),
+          failure);
+    }
+  }
+
+  /** A truncated file of another format fails on its footer or checksum. */
+  private static void checkTruncation(ContentFile<?> file, FileIO fileIo) {
+    if (file.format() == FileFormat.AVRO) {
+      checkAvroFile(
+          fileIo.newInputFile(file.location()), file.fileSizeInBytes(), file.recordCount());
+    }
+  }
+
+  static void checkDeleteFile(DeleteFile file, Schema schema, FileIO fileIo) {
+    checkTruncation(file, fileIo);
     if (file.format() == FileFormat.PARQUET) {
       TableFileCheck.verifyAllColumns(SeekableInput.parsePath(file.location()));
     }
     for (int fieldId : Objects.requireNonNullElse(file.equalityFieldIds(), List.<Integer>of())) {
-      // The library's set of deleted keys shares one array, so only the last key would be deleted.
-      if (schema.findType(fieldId) instanceof Types.FixedType type) {
+      // The library's keys of a fixed type share one array, and it reads a nested key as null.
+      Type type = schema.findType(fieldId);
+      boolean isNested = type != null && schema.asStruct().field(fieldId) == null;
+      if (isNested || type instanceof Types.FixedType) {
         throw invalidArgument(
-            "%s has equality deletes on the column %s of type %s, which cannot be applied; compact the table, as with rewrite_data_files"
-                .formatted(file.location(), schema.findColumnName(fieldId), type));
+            "%s has equality deletes on the %s column %s, which cannot be applied; compact the table, as with rewrite_data_files"
+                .formatted(
+                    file.location(), isNested ? "nested" : type, schema.findColumnName(fieldId)));
       }
     }
   }
 
   /** Verifies the columns of {@code readSchema}, and returns the check of their values. */
   static TableFileCheck checkDataFile(
-      DataFile file, Schema readSchema, @Nullable NameMapping nameMapping) {
+      DataFile file, Schema readSchema, @Nullable NameMapping nameMapping, FileIO fileIo) {
+    checkTruncation(file, fileIo);
     if (file.format() != FileFormat.PARQUET) {
       return TableFileCheck.NONE;
     }

@@ -1,7 +1,5 @@
 package dev.genlock.lakehouse;
 
-import static dev.genlock.core.error.GenlockException.invalidArgument;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.iceberg.io.FileIO;
@@ -16,24 +14,6 @@ final class IcebergFileIo implements FileIO {
   @Override
   public InputFile newInputFile(String location) {
     return new LocationFile(location);
-  }
-
-  /**
-   * The library calls this for manifests and data files. Avro would not notice their truncation.
-   */
-  @Override
-  public InputFile newInputFile(String location, long length) {
-    checkLength(location, length);
-    return newInputFile(location);
-  }
-
-  static void checkLength(String location, long expectedLength) {
-    long length = new LocationFile(location).getLength();
-    if (length != expectedLength) {
-      throw invalidArgument(
-          "%s has %d bytes, but the table states %d, so it is damaged; copy it again, or name another snapshot"
-              .formatted(location, length, expectedLength));
-    }
   }
 
   @Override

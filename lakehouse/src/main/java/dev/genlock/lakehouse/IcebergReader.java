@@ -120,7 +120,7 @@ public final class IcebergReader implements TableReader {
       for (FileScanTask task : tasks) {
         for (DeleteFile deletes : task.deletes()) {
           if (checkedLocations.add(deletes.location())) {
-            IcebergFileChecks.checkDeleteFile(deletes, scan.schema());
+            IcebergFileChecks.checkDeleteFile(deletes, scan.schema(), fileIo);
           }
         }
         files.add(
@@ -152,7 +152,7 @@ public final class IcebergReader implements TableReader {
       reader.withNameMapping(nameMapping);
     }
     TableFileCheck check =
-        IcebergFileChecks.checkDataFile(task.file(), deletes.requiredSchema(), nameMapping);
+        IcebergFileChecks.checkDataFile(task.file(), deletes.requiredSchema(), nameMapping, fileIo);
     try (CloseableIterable<Record> rows = deletes.filter(reader.build())) {
       for (Record row : rows) {
         visitor.accept(column -> check.checkValue(column, convertValue(row.get(column))));

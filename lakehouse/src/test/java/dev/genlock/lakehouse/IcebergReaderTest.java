@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.ingest.file.TableReader;
 import dev.genlock.location.DataLocation;
 import dev.genlock.testing.S3Server;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,11 +17,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -193,6 +199,48 @@ class IcebergReaderTest extends TableFixture {
 
     assertThatThrownBy(() -> readRows(location, "id:int64"))
         .hasMessageContainingAll("keys.parquet", "digest", "compact the table");
+  }
+
+  @Test
+  void equalityDeletesOnANestedColumnAreRefused() throws IOException {
+    table
+        .updateSchema()
+        .addColumn("key", Types.StructType.of(optional(9, "part", Types.LongType.get())))
+        .commit();
+    table.newAppend().appendFile(writeFile("rows.parquet", 1)).commit();
+    DeleteFile written = writeKeyDeletes("keys.parquet", "id", 2L);
+    table
+        .newRowDelta()
+        .addDeletes(
+            FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(table.schema().findField("key.part").fieldId())
+                .withPath(written.location())
+                .withFileSizeInBytes(written.fileSizeInBytes())
+                .withRecordCount(1)
+                .build())
+        .commit();
+
+    assertThatThrownBy(() -> readRows(location, "id:int64"))
+        .hasMessageContainingAll("nested column key.part", "compact the table");
+  }
+
+  @Test
+  void completeManifestOfAnotherLengthIsRead() throws IOException {
+    table.newAppend().appendFile(writeFile("rows.parquet", 1)).commit();
+    Path manifest = listCurrentFiles("-m0.avro").getFirst();
+    byte[] content = Files.readAllBytes(manifest);
+    try (var input =
+            new DataFileStream<>(new ByteArrayInputStream(content), new GenericDatumReader<>());
+        var output = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      input.getMetaKeys().stream()
+          .filter(key -> !DataFileWriter.isReservedMeta(key))
+          .forEach(key -> output.setMeta(key, input.getMeta(key)));
+      output.setMeta("padding", "x".repeat(1000)).create(input.getSchema(), manifest.toFile());
+      output.appendAllFrom(input, true);
+    }
+
+    assertThat(Files.size(manifest)).isGreaterThan(content.length);
+    assertThat(readRows(location, "id:int64")).containsExactly("[1]");
   }
 
   /** Reads every row without the start of DuckDB, which {@link #readRows} takes. */
