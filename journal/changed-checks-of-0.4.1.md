@@ -24,4 +24,7 @@ Independent tests compared these with their earlier forms, unless a row says oth
 | `PromotionWatchTest`, the restart of all nodes | The crash follows after 10 s instead of 3 s. | No: clients now repeat recent counts, so an earlier crash loses none. That case has no test of its own. |
 | `ArchiveStoreTest`, two tests | Only a checkpoint rewrites an archive now, so they save it themselves. | No: they do not show that a checkpoint follows. |
 | `PublicationPacerTest`, `PacketCostMeterTest` | They follow the new floor and the new measurement. | Not compared |
-| `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Unchanged for the earlier archives |
+| `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Unchanged for the earlier archives. For the new one, it cannot tell a replay from a resumption. |
+| `HistoryScenario` | The stores' clocks replace a margin of 20 ms, and each step also runs with the node stopped. | Stricter, except that a row may be `STALE` or `NOT_FOUND` between its expiry and its observed removal |
+| `RowFileFaultTest.historyNodeReadsTheEntriesOfALoadFromTheDisk` | It runs without checkpoints. It had passed only while its seed placed none in the load. | Equal assertions, in a narrower case |
+| `AuthorityTest.revocationsHoldAfterAnEditOrAFailedAppend` | It uses credentials of 0.4.0. | No: an edited list of the new format has no such test. |
