@@ -606,6 +606,55 @@ class EventSourceTest extends DataVersionFixture {
     assertCompleteSince(since);
   }
 
+  @Test
+  @ExpectedToFail(value = "old-replace-load-joins-new-topic", withExceptions = AssertionError.class)
+  void oldReplaceLoadDoesNotJoinAnInputWithoutAStart() {
+    Instant start = getNow();
+    checkpoint("kafka", openWriter("kafka"), Instant.EPOCH, start);
+    Instant asOf = start.minus(DAY);
+
+    int changeId = call(createReplace(1, asOf).withCompleteSince(asOf.minus(DAY))).changeId();
+    finishChange(call(new AdminRequest.SealReplace("stats", 1, changeId, 10)));
+    assertCompleteSince(start);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "late-load-leaves-fed-generation-stale",
+      withExceptions = AssertionError.class)
+  void lateLoadIntoAFeederAdvancesTheFedGenerationThroughLaterPeriods() {
+    loadFeederOutOfOrder();
+    assertWatermark(getNow());
+  }
+
+  @Test
+  void loadSinceItsWatermarkMakesAFedGenerationCurrent() {
+    loadFeederOutOfOrder();
+    loadFeeder(Timestamps.toInstant(getWatermark().watermarkMicros()), getNow());
+
+    assertWatermark(getNow());
+    assertThat(getWatermark().completeSinceMicros())
+        .isEqualTo(Watermark.toCompleteSinceMicros(Watermark.BEGINNING));
+  }
+
+  /** Loads the last three days into generation 2, the second one before the first. */
+  private void loadFeederOutOfOrder() {
+    Instant start = getNow().minus(DAY.multipliedBy(3));
+    loadEvents(Watermark.BEGINNING, start);
+    apply(
+        DEFINITIONS.replace(
+            "type: int64}]\nviews", "type: int64}, {name: tip, type: float64}]\nviews"));
+    loadFeeder(Watermark.BEGINNING, start);
+    for (int dayIndex : List.of(1, 0, 2)) {
+      Instant since = start.plus(DAY.multipliedBy(dayIndex));
+      loadFeeder(since, since.plus(DAY));
+    }
+  }
+
+  private void loadFeeder(Instant since, Instant asOf) {
+    call(new AdminRequest.SealLoad("stats", 2, 1, 1, asOf, asOf, false, since));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void upgradeRoundsTheDateOfASnapshotWithItsVersion(boolean isArchived) {
