@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each commit has a file of its own, and a row is named by its commit time. */
 class FileMaintainerTest {
@@ -186,6 +187,22 @@ class FileMaintainerTest {
 
     assertThat(findRows(ERASED_KEY, 599, 600, 4_999_999, 5_000_000))
         .containsExactly(ABSENT, 600L, 600L, UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "erased-future-row-stays-in-history",
+      withExceptions = AssertionError.class)
+  void purgeRemovesAnEarlierCommitWhoseRowIsDatedAfterTheErasure() throws Exception {
+    RowWriter row = new RowWriter(RowLayout.of(DEFINITION));
+    row.begin(ERASURE_MICROS + 100, ERASURE_MICROS + 100);
+    row.setMissing(0, FeatureStatus.NULL);
+    int length = row.finish();
+    commitBytes(ERASED_KEY, 10, Arrays.copyOf(row.getBuffer(), length));
+
+    eraseKey();
+
+    assertThat(findRows(ERASED_KEY, 20)).containsExactly(ABSENT);
   }
 
   private void eraseKey() throws IOException, InterruptedException {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Rows are named by their event times. The first span covers 100 to 199, and the second 300 to 399,
@@ -140,6 +141,25 @@ class KeyTimelineTest {
                 .findRow(310))
         .as("after the retention was lengthened")
         .isSameAs(KeyTimeline.UNKNOWN_ROW);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "upgraded-history-guesses-expiries",
+      withExceptions = AssertionError.class)
+  void shortenedRetentionProvesNoEarlierAbsenceInASegmentWithoutRemovals() {
+    Segment segment = new Segment(2, 2, 300, 1, 300, false);
+    Block commit = createBlock(2, 305, createRow(-60_000_000));
+
+    assertThat(List.of(Duration.ofDays(1), Duration.ofSeconds(1)))
+        .allSatisfy(
+            retention ->
+                assertThat(
+                        createTimeline(
+                                createSource(SOURCE.withRetention(retention)), segment, 0, commit)
+                            .findRow(310))
+                    .as("row under a newest retention of %s", retention)
+                    .isNotNull());
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SoleRegistryClockTest {
   private static final long DAY_MICROS = 86_400_000_000L;
@@ -234,6 +235,43 @@ class SoleRegistryClockTest {
     registry.loop.runForMillis(4000);
 
     assertThat(appendedEntries).isEmpty();
+  }
+
+  @Test
+  void onlyMachineStartsAfterTenHoursWithAllStoreNodes() {
+    assertThat(restartAfterTenHours(List.of("n0", "n1", "n2"))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "failed-store-delays-cold-start", withExceptions = AssertionError.class)
+  void onlyMachineStartsAfterTenHoursWithoutAFailedStoreNode() {
+    assertThat(restartAfterTenHours(List.of("n0", "n1"))).isNotEmpty();
+  }
+
+  /** Returns the entries appended in 20 s. Node n2 has failed before the downtime. */
+  private static List<byte[]> restartAfterTenHours(List<String> startedStoreIds) {
+    TestRegistry registry = createRegistryWithLocalStores(3);
+    registry.stores.get("n2").kill();
+    registry.loop.runUntil(10_000, () -> !registry.isLive("n2"));
+    List<byte[]> entries = List.copyOf(registry.committedEntries);
+    setMachineErrorMicros(registry, 10 * DAY_MICROS / 24);
+    List<byte[]> appendedEntries = new ArrayList<>();
+    RegistryNode restarted = registry.createNode(appendedEntries::add);
+    restarted.start();
+    entries.forEach(restarted::apply);
+    restarted.onLeaderChanged(TestRegistry.ADDRESS);
+    for (int step = 0; step < 80 && appendedEntries.isEmpty(); step++) {
+      for (String id : startedStoreIds) {
+        long nowNanos = registry.loop.getNanoTime();
+        byte[] frame =
+            MessageCodec.encodeFrame(
+                new NodeMessage.WallTimeReply(
+                    id, nowNanos, nowNanos, registry.loop.getWallTimeMicros()));
+        restarted.accept(registry.stores.get(id)).onFrame(frame, 0, frame.length);
+      }
+      registry.loop.runForMillis(250);
+    }
+    return appendedEntries;
   }
 
   /** Returns a registry with three store nodes, of which some share its machine. */
