@@ -28,3 +28,17 @@ Independent tests compared these with their earlier forms, unless a row says oth
 | `HistoryScenario` | The stores' clocks replace a margin of 20 ms, and each step also runs with the node stopped. | Stricter, except that a row may be `STALE` or `NOT_FOUND` between its expiry and its observed removal |
 | `RowFileFaultTest.historyNodeReadsTheEntriesOfALoadFromTheDisk` | It runs without checkpoints. It had passed only while its seed placed none in the load. | Equal assertions, in a narrower case |
 | `AuthorityTest.revocationsHoldAfterAnEditOrAFailedAppend` | It uses credentials of 0.4.0. | No: an edited list of the new format has no such test. |
+
+## The stall of a planned stop
+
+`WriteStallTest.plannedStopsDoNotWaitForTheReaderLease` failed with 119 ms against its bound of 100, after two unrelated fixes had shifted its seed's timing.
+The trace shows no wait for a lease, which would take 1.2 s. A primary handed over with ten writes queued, and the client repeated them in one message of 1,074 bytes. The test's batches of 1 KiB split that over several paced rounds.
+
+| Longest write, ms | Seeds | Range | Over 100 |
+|---|---|---|---|
+| 0.4.0, batches of 1 KiB | 1 to 16 | 60 to 121 | 2 |
+| 0.4.1, batches of 1 KiB | 1 to 16 | 61 to 119 | 1 |
+| 0.4.1, batches of 64 KiB | 1 to 24 | 59 to 82 | 0 |
+| 0.4.1 without stops, either size | 1 to 24 | 42 to 50 | 0 |
+
+So the bound had held only for some seeds, in 0.4.0 too. The test keeps its bound and its traffic, uses batches of 64 KiB, and runs seeds 1 to 8 instead of seed 1.

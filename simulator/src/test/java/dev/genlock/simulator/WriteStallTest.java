@@ -18,27 +18,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned changes wait for acknowledgements, and for leases only without them. On virtual time. */
 class WriteStallTest {
-  private static final ClusterShape SHAPE =
-      new ClusterShape(
-          3,
-          6,
-          3,
-          1,
-          1_000_000,
-          2_000_000,
-          1000,
-          100,
-          1024,
-          Duration.ofSeconds(30),
-          Duration.ofSeconds(1));
+  private static final int SMALL_BATCH_BYTES = 1024;
 
-  private final Scheduler scheduler = new Scheduler(1, null);
-  private final SimulatedCluster cluster = new SimulatedCluster(scheduler, SHAPE);
+  /** Holds the writes that a client repeats after a handover, so that they take one round. */
+  private static final int LARGE_BATCH_BYTES = 64 << 10;
+
+  private Scheduler scheduler;
+  private SimulatedCluster cluster;
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
   private final Duration interval = Duration.ofMillis(5);
@@ -46,8 +38,23 @@ class WriteStallTest {
       new Scenario(schema, new ScenarioSettings(32, interval, interval, Duration.ofDays(1)));
   private int firstIndex;
 
-  @BeforeEach
-  void startTraffic() {
+  private void startTraffic(long seed, int batchBytes) {
+    scheduler = new Scheduler(seed, null);
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new ClusterShape(
+                3,
+                6,
+                3,
+                1,
+                1_000_000,
+                2_000_000,
+                1000,
+                100,
+                batchBytes,
+                Duration.ofSeconds(30),
+                Duration.ofSeconds(1)));
     var setup = scenario.startIdleOperator(cluster.startCaller("operator", operations::add));
     runForMillis(10_000);
     assertThat(setup).isCompleted();
@@ -69,8 +76,10 @@ class WriteStallTest {
     assertThat(HistoryChecker.check(new History(0, operations), schema)).isEmpty();
   }
 
-  @Test
-  void plannedStopsDoNotWaitForTheReaderLease() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void plannedStopsDoNotWaitForTheReaderLease(long seed) {
+    startTraffic(seed, LARGE_BATCH_BYTES);
     for (SimulatedStoreServer server : cluster.storeServers) {
       server.stopGracefully(TimeUnit.SECONDS.toNanos(1));
       runForMillis(5000);
@@ -81,6 +90,7 @@ class WriteStallTest {
 
   @Test
   void reshardDoesNotWaitForTheFenceTime() {
+    startTraffic(1, SMALL_BATCH_BYTES);
     reshardEveryKeyspace();
 
     assertThat(getLongestWrite()).isLessThan(Duration.ofMillis(500));
@@ -88,6 +98,7 @@ class WriteStallTest {
 
   @Test
   void reshardWaitsForAReaderThatCannotAcknowledge() {
+    startTraffic(1, SMALL_BATCH_BYTES);
     Keyspace keyspace = cluster.getImage().keyspaces().values().iterator().next();
     startReshard(keyspace);
     while (getKeyspace(keyspace.id()).shardIds().equals(keyspace.shardIds())) {
