@@ -32,13 +32,14 @@ Independent tests compared these with their earlier forms, unless a row says oth
 ## The stall of a planned stop
 
 `WriteStallTest.plannedStopsDoNotWaitForTheReaderLease` failed with 119 ms against its bound of 100, after two unrelated fixes had shifted its seed's timing.
-The trace shows no wait for a lease, which would take 1.2 s. A primary handed over with ten writes queued, and the client repeated them in one message of 1,074 bytes. The test's batches of 1 KiB split that over several paced rounds.
+The trace shows no wait for a lease, which would take 1.2 s. A primary handed over with ten writes queued, and the client repeated them in one message of 1,074 bytes. The new primary took four paced rounds for them.
+The test's `batchBytes` of 1 KiB makes every batch limit a 64th of the product's. The first guess was that the message exceeded an entry, but an entry takes 4 KiB of writes; which of the limits adds the rounds was not traced.
 
-| Longest write, ms | Seeds | Range | Over 100 |
+| Longest write, ms | Seeds | Range | 100 or more |
 |---|---|---|---|
 | 0.4.0, batches of 1 KiB | 1 to 16 | 60 to 121 | 2 |
-| 0.4.1, batches of 1 KiB | 1 to 16 | 61 to 119 | 1 |
-| 0.4.1, batches of 64 KiB | 1 to 24 | 59 to 82 | 0 |
+| 0.4.1, batches of 1 KiB | 1 to 100 | 54 to 119 | 4 |
+| 0.4.1, the product's limits | 1 to 100 | 53 to 89 | 0 |
 | 0.4.1 without stops, either size | 1 to 24 | 42 to 50 | 0 |
 
-So the bound had held only for some seeds, in 0.4.0 too. The test keeps its bound and its traffic, uses batches of 64 KiB, and runs seeds 1 to 8 instead of seed 1.
+So the bound had held only for some seeds, in 0.4.0 too. The test keeps its bound and its traffic, uses the product's limits, and runs seeds 1 to 8 instead of seed 1.

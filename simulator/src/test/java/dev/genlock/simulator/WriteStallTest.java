@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteStallTest {
   private static final int SMALL_BATCH_BYTES = 1024;
 
-  /** Holds the writes that a client repeats after a handover, so that they take one round. */
+  /** Gives the product's batch limits. With small ones, a handover's backlog takes more rounds. */
   private static final int LARGE_BATCH_BYTES = 64 << 10;
 
   private Scheduler scheduler;
