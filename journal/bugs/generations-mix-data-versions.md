@@ -1,9 +1,13 @@
-# A read of two generations of a source can hold two data versions
+# A read of two generations of a source held two data versions
 
-**Found by** a review of the fix for [groupings](groupings-mix-data-versions.md). It is open, and was shown only in the simulator.
+**Found by** a review of the fix for [groupings](groupings-mix-data-versions.md). It was shown only in the simulator.
 
-**Cause.** A replace load also replaces the generations that its source feeds. Each has its own ids and switches by itself, and replies name only those ids.
+**Cause.** A replace load also replaces the generations that its source feeds. Each has its own ids and switches by itself, and replies named only those ids.
 
-**What a fix needs.** The ids of one change are not at fixed distances between generations, and a rollback may change only some of them. A reply would have to name the change that made each version.
+**Fix.** A route knows which of its sources are generations of one name (`SourceFamily`). Replies report them as one source, with the highest version id that they have in the node's image. The client's check is unchanged, but one key that is read in two generations now asks for it too.
 
-**Test.** `VersionSwitchTest.generationsOfOneSourceHaveOneDataVersion`, an expected failure.
+**Rejected.** A reply could add the other generations' ids of the same change. That marks it as outdated for good once one generation gets a load of its own. A family of all generations in the image would change its id when one is retired, so that two nodes' replies are never compared.
+
+**Test.** `VersionSwitchTest`: `generationsOfOneSourceHaveOneDataVersion`, `batchOfTwoGenerationsHasOneDataVersion`, and `loadOfOnlyOneGenerationBlocksNoLaterRead` for the other direction.
+
+**Cost.** Other routes pay one test of an empty map for each request that lists versions. A read of two generations waits for the switch of both, and for each of its nodes to learn of the seal. A client of 0.4.0 gets the check only for reads of several vectors.

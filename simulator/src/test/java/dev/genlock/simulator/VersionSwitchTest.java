@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source with {@link #KEY_COUNT} rows switches to an empty snapshot. */
 class VersionSwitchTest extends SourceClusterFixture {
@@ -78,8 +77,39 @@ class VersionSwitchTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "generations-mix-data-versions", withExceptions = AssertionError.class)
   void generationsOfOneSourceHaveOneDataVersion() {
+    openReaderOfTwoGenerations("old=orders_view@1:text", "new=wide_view@1:text");
+
+    assertUnmixedAliasesUntil(sealEmptyLoad());
+  }
+
+  @Test
+  void batchOfTwoGenerationsHasOneDataVersion() {
+    openReaderOfTwoGenerations("orders_view@1:text", "wide_view@1:text");
+
+    CompletableFuture<?> seal = sealEmptyLoad();
+    while (!seal.isDone()) {
+      FeatureBatch batch = awaitResult(reader.getVectorsAsync(KEYS));
+      assertThat(IntStream.range(0, KEY_COUNT).mapToObj(batch::getVector))
+          .allMatch(vector -> vector.isPresent(0) == batch.getVector(0).isPresent(1))
+          .allMatch(vector -> vector.isPresent(1) == batch.getVector(0).isPresent(1));
+    }
+    awaitResult(seal);
+  }
+
+  @Test
+  void loadOfOnlyOneGenerationBlocksNoLaterRead() {
+    openReaderOfTwoGenerations("orders_view@1:text", "wide_view@1:text");
+    writer = awaitResult(client.openWriterAsync("orders", 1, null));
+
+    awaitResult(sealEmptyLoad());
+
+    FeatureBatch batch = awaitResult(reader.getVectorsAsync(KEYS));
+    assertThat(IntStream.range(0, KEY_COUNT).mapToObj(batch::getVector))
+        .allMatch(vector -> !vector.isPresent(0) && vector.isPresent(1));
+  }
+
+  private void openReaderOfTwoGenerations(String... features) {
     startCluster(6);
     callAdmin(
         new AdminRequest.Apply(
@@ -92,14 +122,9 @@ class VersionSwitchTest extends SourceClusterFixture {
                 .mapToObj(key -> Map.of("id", key, "time", getNow(), "text", "a", "note", "b"))
                 .toList()));
     runForMillis(3000);
-    Manifest manifest =
-        callAdmin(
-            new AdminRequest.CreateManifest(
-                List.of("old=orders_view@1:text", "new=wide_view@1:text"), false));
+    Manifest manifest = callAdmin(new AdminRequest.CreateManifest(List.of(features), false));
     callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", manifest.id()), 0.0));
     reader = awaitResult(client.openReaderAsync("eta", manifest));
-
-    assertUnmixedAliasesUntil(sealEmptyLoad());
   }
 
   @Test

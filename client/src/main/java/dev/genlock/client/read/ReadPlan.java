@@ -8,6 +8,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.FeatureView;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -95,7 +96,7 @@ public final class ReadPlan {
   final KeyCodec[] columnCodecs;
   final KeyGroup[] groups;
 
-  /** Whether two groups read one source, through aliases or through its groupings. */
+  /** Whether it may read one source with two keys, or in two generations. */
   final boolean hasSharedSource;
 
   /**
@@ -186,12 +187,25 @@ public final class ReadPlan {
     }
   }
 
+  /** Yields the name of a source once for each of its generations that a route may read at once. */
   private Stream<String> streamSourceNames(KeyGroup group) {
-    return IntStream.of(group.bindingIndexes)
-        .mapToObj(manifest.views()::get)
-        .flatMap(binding -> binding.generations().stream())
-        .map(generation -> Names.removeGroupingSuffix(generation.definition().source().name()))
-        .distinct();
+    Map<String, Set<SourceDefinition>> definitionsByName = new HashMap<>();
+    Map<String, Integer> bindingCounts = new HashMap<>();
+    for (int bindingIndex : group.bindingIndexes) {
+      Set<String> names = new HashSet<>();
+      for (AcceptedGeneration generation : manifest.views().get(bindingIndex).generations()) {
+        SourceDefinition source = generation.definition().source();
+        String name = Names.removeGroupingSuffix(source.name());
+        definitionsByName.computeIfAbsent(name, unused -> new HashSet<>()).add(source);
+        bindingCounts.merge(name, names.add(name) ? 1 : 0, Integer::sum);
+      }
+    }
+    return bindingCounts.entrySet().stream()
+        .flatMap(
+            entry ->
+                definitionsByName.getOrDefault(entry.getKey(), Set.of()).stream()
+                    .limit(entry.getValue())
+                    .map(unused -> entry.getKey()));
   }
 
   /** Returns the selected features by the index of their request view. */

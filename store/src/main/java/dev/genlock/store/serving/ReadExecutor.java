@@ -16,6 +16,7 @@ import dev.genlock.store.table.TableFactory;
 import dev.genlock.transform.ViewProjector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ final class ReadExecutor {
       if (planner.hasAggregates) {
         scanBudget.endIdleTime();
       }
-      copyRows(buffer);
+      copyRows(view, buffer);
     } finally {
       memoryReader.exit();
     }
@@ -178,7 +179,7 @@ final class ReadExecutor {
     projection.trimBuffer();
   }
 
-  private void copyRows(byte[] buffer) {
+  private void copyRows(ServingView view, byte[] buffer) {
     int position = 0;
     int lookup = 0;
     int touchedEnd = 0;
@@ -218,7 +219,10 @@ final class ReadExecutor {
       }
       scanBudget.endRequest(aggregates.getUpdateCount());
       if (planner.listsDataVersions[i]) {
+        int versionsStart = position;
         position = putDataVersions(firstLookup, lookup, position);
+        mergeFamilies(
+            view, Objects.requireNonNull(planner.routes[i]), versionsStart, position - Short.BYTES);
       }
       lookup = planner.lookupEnds[i];
       replyEnds[i] = position;
@@ -250,6 +254,25 @@ final class ReadExecutor {
     reserveOutput(end + Short.BYTES);
     LittleEndian.putUnsignedShort(output, end, (end - start) / ReadFrames.DATA_VERSION_BYTES);
     return end + Short.BYTES;
+  }
+
+  /** Rewrites the data versions in a range of the output that belong to a {@link SourceFamily}. */
+  private void mergeFamilies(ServingView view, ServingRoute route, int start, int end) {
+    if (route.families.isEmpty()) {
+      return;
+    }
+    for (int offset = start; offset < end; offset += ReadFrames.DATA_VERSION_BYTES) {
+      int sourceId = LittleEndian.getInt(output, offset);
+      SourceFamily family = route.families.get(sourceId);
+      if (family != null) {
+        int versionId = LittleEndian.getInt(output, offset + Integer.BYTES);
+        LittleEndian.putInt(output, offset, family.getId());
+        LittleEndian.putInt(
+            output,
+            offset + Integer.BYTES,
+            family.computeVersionId(view.sources, sourceId, versionId));
+      }
+    }
   }
 
   /** Returns the row's length in the reply, or {@link ViewProjector#UNREADABLE_ROW}. */

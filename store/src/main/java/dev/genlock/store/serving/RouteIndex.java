@@ -170,6 +170,7 @@ final class RouteIndex {
         @Nullable List<BitSet> features,
         AtomicLong lastReadMicros) {
       List<ServingRoute.View> routeViews = new ArrayList<>(routeViewIds.size());
+      List<ViewGeneration> generations = new ArrayList<>(routeViewIds.size());
       for (int viewId : routeViewIds) {
         View view = views.get(viewId);
         ViewGeneration readable = view == null ? null : view.readable;
@@ -177,6 +178,7 @@ final class RouteIndex {
           withdrawRoute(routeId);
           return;
         }
+        generations.add(readable);
         BitSet withheld = new BitSet();
         if (features != null) {
           withheld.set(0, readable.definition().features().size());
@@ -191,7 +193,14 @@ final class RouteIndex {
                 readable.backfillEpoch(),
                 withheld));
       }
-      changes.put(routeId, new ServingRoute(routeViews, transforms, roles, lastReadMicros));
+      changes.put(
+          routeId,
+          new ServingRoute(
+              routeViews,
+              SourceFamily.groupSources(generations),
+              transforms,
+              roles,
+              lastReadMicros));
     }
 
     /**

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class ServingRoute {
   /** For each view, a mask of the features outside the manifest. Empty if nothing is withheld. */
   private final List<long[]> withheldFeatures;
 
+  /** By source id. Empty unless the route reads several generations of one source. */
+  final Map<Integer, SourceFamily> families;
+
   /** The last lease that admits the route, or null if the newest image admits it. */
   final @Nullable Lease lastLease;
 
@@ -59,6 +63,7 @@ final class ServingRoute {
 
   ServingRoute(
       List<View> routeViews,
+      Map<Integer, SourceFamily> families,
       IntFunction<@Nullable ViewTransform> transforms,
       Principal.@Nullable RouteRoles roles,
       AtomicLong lastReadMicros) {
@@ -75,6 +80,7 @@ final class ServingRoute {
         routeViews.stream().allMatch(view -> view.withheldFeatures.isEmpty())
             ? List.of()
             : routeViews.stream().map(view -> view.withheldFeatures.toLongArray()).toList();
+    this.families = families;
     this.transforms = transforms;
     this.roles = roles;
     lastLease = null;
@@ -87,6 +93,7 @@ final class ServingRoute {
     views = route.views;
     projectors = route.projectors;
     withheldFeatures = route.withheldFeatures;
+    families = route.families;
     transforms = route.transforms;
     lastReadMicros = route.lastReadMicros;
     this.lastLease = lastLease;

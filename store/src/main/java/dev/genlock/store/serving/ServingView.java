@@ -2,6 +2,7 @@ package dev.genlock.store.serving;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.ShardState;
@@ -28,6 +29,9 @@ public final class ServingView {
   private final Lease lease;
   private final ServingRoutes routes;
 
+  /** The source generations of the lease's image, by id. */
+  final Map<Integer, SourceGeneration> sources;
+
   /** Shared with the views before this one, back to the last revocation. */
   private AtomicBoolean revoked = new AtomicBoolean();
 
@@ -40,17 +44,19 @@ public final class ServingView {
   }
 
   ServingView(Lease lease, ServingRoutes routes, @Nullable ShardState[][] shardsByKeyspace) {
-    this(lease, routes, shardsByKeyspace, false);
+    this(lease, routes, Map.of(), shardsByKeyspace, false);
   }
 
   private ServingView(
       Lease lease,
       ServingRoutes routes,
+      Map<Integer, SourceGeneration> sources,
       @Nullable ShardState[][] shardsByKeyspace,
       boolean awaitsRecovery) {
     this.awaitsRecovery = awaitsRecovery;
     this.lease = lease;
     this.routes = routes;
+    this.sources = sources;
     this.shardsByKeyspace = shardsByKeyspace;
   }
 
@@ -108,7 +114,8 @@ public final class ServingView {
   }
 
   ServingView withLease(Lease newLease) {
-    ServingView renewed = new ServingView(newLease, routes, shardsByKeyspace, awaitsRecovery);
+    ServingView renewed =
+        new ServingView(newLease, routes, sources, shardsByKeyspace, awaitsRecovery);
     renewed.revoked = revoked;
     return renewed;
   }
@@ -121,6 +128,7 @@ public final class ServingView {
     return new ServingView(
         session.getLease(),
         routes,
+        session.getImage().sources(),
         buildShards(session.getImage(), readable),
         shardsByLoop.stream().anyMatch(ReadableShards::awaitsRecovery));
   }

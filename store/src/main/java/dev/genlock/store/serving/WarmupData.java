@@ -83,6 +83,7 @@ final class WarmupData {
                 .mapToObj(
                     i -> new ServingRoute.View(getViewId(i), getSourceId(i), 0, BACKFILL_EPOCH))
                 .toList(),
+            Map.of(),
             _ -> sample.transform,
             Principal.RouteRoles.of("warmup", "warmup"),
             new AtomicLong());

@@ -145,6 +145,7 @@ class FeatureSelectionTest {
     ServingRoute route =
         new ServingRoute(
             List.of(new ServingRoute.View(VIEW_ID, 1, 0, 1)),
+            Map.of(),
             _ -> isCompiled ? SAMPLE.transform : null,
             null,
             new AtomicLong());
