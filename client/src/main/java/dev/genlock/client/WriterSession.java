@@ -90,6 +90,11 @@ public final class WriterSession implements AutoCloseable {
     return opened.completeSince();
   }
 
+  /** Returns {@link WriterReply#checkpointTime}. */
+  public @Nullable Instant getResumeCheckpointTime() {
+    return opened.checkpointTime();
+  }
+
   /** Returns {@link WriterReply#migratedPositions}. */
   public Map<String, Long> getMigratedPositions() {
     return opened.migratedPositions();

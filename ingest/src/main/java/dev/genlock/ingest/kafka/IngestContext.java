@@ -17,7 +17,8 @@ record IngestContext(
     int readAheadBytes,
     RecordClock clock,
     IngestMetrics metrics) {
+  /** Returns the estimate of cluster time, which is later than the resume checkpoint. */
   long getClusterMicros() {
-    return clock.clusterClock().getAsLong();
+    return Math.max(clock.clusterClock().getAsLong(), sink.getResumeCheckpointMicros() + 1);
   }
 }

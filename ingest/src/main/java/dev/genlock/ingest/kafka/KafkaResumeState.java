@@ -2,11 +2,13 @@ package dev.genlock.ingest.kafka;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.genlock.core.definition.TieOrder;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.admin.LogTruncation;
 import dev.genlock.protocol.codec.MessageCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param decodingOptions see {@link IngestSettings#describeDecodingOptions}; null in release 0.4.0
  * @param rejectedRecords see {@link RejectedRecords}; null in release 0.4.0
  */
+@Copyable
 record KafkaResumeState(
     String topicId,
     List<Partition> partitions,
@@ -30,7 +33,8 @@ record KafkaResumeState(
     TieOrder tieOrder,
     int decoderState,
     @Nullable String decodingOptions,
-    @Nullable List<StopOverrides.RecordId> rejectedRecords) {
+    @Nullable List<StopOverrides.RecordId> rejectedRecords)
+    implements KafkaResumeStateBuilder.With {
   private static final byte FORMAT = 1;
 
   /**
@@ -92,6 +96,21 @@ record KafkaResumeState(
       long watermarkMicros) {
     long getSinceMicros() {
       return Math.max(removedUntilMicros, lostUntilMicros);
+    }
+
+    /**
+     * Returns the interval with a first start at or before {@code checkpointMicros}, the registry's
+     * time of a checkpoint that contains it. The node's estimate of cluster time can be ahead.
+     */
+    Interval limitFirstStart(long checkpointMicros) {
+      LongUnaryOperator limit =
+          micros -> micros <= firstStartMicros ? Math.min(micros, checkpointMicros) : micros;
+      return new Interval(
+          limit.applyAsLong(firstStartMicros),
+          limit.applyAsLong(removedUntilMicros),
+          limit.applyAsLong(lostUntilMicros),
+          lossCause,
+          watermarkMicros);
     }
 
     /** Returns why records before {@link #getSinceMicros} may be missing, for a refusal. */

@@ -31,6 +31,9 @@ interface RowSink {
   /** Returns the last checkpoint of the previous session. */
   Checkpoint getResumeCheckpoint();
 
+  /** Returns the registry's time of that checkpoint, or {@link Long#MIN_VALUE}. */
+  long getResumeCheckpointMicros();
+
   /**
    * Returns the names of the partitions that any writer has checkpointed in the generations that
    * this input updates.
@@ -38,8 +41,8 @@ interface RowSink {
   Set<String> getKnownPartitions();
 
   /**
-   * Updates {@link #getKnownPartitions}. It would fence a replacement, so it must directly follow a
-   * checkpoint, and precede all rows.
+   * Updates {@link #getKnownPartitions} and the resume checkpoint. It would fence a replacement, so
+   * it must directly follow a checkpoint, and precede all rows.
    */
   void refreshKnownPartitions();
 

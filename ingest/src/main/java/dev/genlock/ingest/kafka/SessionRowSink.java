@@ -62,6 +62,11 @@ final class SessionRowSink implements RowSink {
   }
 
   @Override
+  public long getResumeCheckpointMicros() {
+    return convertToMicros(session.getResumeCheckpointTime());
+  }
+
+  @Override
   public Set<String> getKnownPartitions() {
     return session.getKnownPartitions();
   }

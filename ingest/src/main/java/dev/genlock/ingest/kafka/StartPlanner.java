@@ -32,7 +32,8 @@ record StartPlanner(IngestContext context) {
       // A start that saved no row may be corrected.
       return createFirstState(topic);
     }
-    return saved;
+    return saved.withInterval(
+        saved.interval().limitFirstStart(context.sink().getResumeCheckpointMicros()));
   }
 
   private KafkaResumeState createFirstState(Topic topic) {

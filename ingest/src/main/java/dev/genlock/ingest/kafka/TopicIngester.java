@@ -162,12 +162,20 @@ final class TopicIngester {
     }
     KafkaResumeState state = captureState(pass);
     if (saveState(state) && !isAnnounced) {
-      if (!context.sink().getKnownPartitions().containsAll(state.listPositions().keySet())) {
+      RowSink sink = context.sink();
+      long firstStartMicros = state.interval().firstStartMicros();
+      if (firstStartMicros > sink.getResumeCheckpointMicros()
+          || !sink.getKnownPartitions().containsAll(state.listPositions().keySet())) {
         // Of two writers that start at once, at least one now sees the other's partitions.
-        context.sink().refreshKnownPartitions();
+        sink.refreshKnownPartitions();
         pass.checkOtherWriters();
       }
-      isAnnounced = true;
+      if (firstStartMicros > sink.getResumeCheckpointMicros()) {
+        // A start after the first write would be a gap. The next pass resumes with an earlier one.
+        pass = null;
+      } else {
+        isAnnounced = true;
+      }
     }
   }
 

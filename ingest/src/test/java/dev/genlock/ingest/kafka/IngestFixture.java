@@ -25,6 +25,10 @@ class IngestFixture {
   final IngestMetrics metrics = IngestMetrics.register(new SimpleMeterRegistry(), Tags.empty());
   MemoryTopic topic = new MemoryTopic("stats", 1);
   long nowMicros = START_MICROS;
+
+  /** By how much the nodes' estimate of cluster time is ahead of the registry's. */
+  long clockErrorMicros;
+
   int readAheadBytes;
   StopOverrides overrides = StopOverrides.NONE;
   List<Integer> projectionIds = List.of();
@@ -69,7 +73,7 @@ class IngestFixture {
             settings,
             source,
             topic.openSource(random),
-            generation.openSink(writer),
+            generation.openSink(writer, () -> nowMicros - clockErrorMicros),
             new ParallelDecoder(source, settings, null, Runnable::run, () -> false),
             readAheadBytes,
             new RecordClock(() -> ++nowMicros, () -> nowMicros, () -> false),

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class MemoryGeneration {
   private final Map<ByteBuffer, byte[]> rows = new HashMap<>();
   private final List<Runnable> pendingBlocks = new ArrayList<>();
   private final Map<String, RowSink.Checkpoint> checkpoints = new HashMap<>();
+  private final Map<String, Long> checkpointTimes = new HashMap<>();
   private final Set<String> knownPartitions = new HashSet<>();
   private final Map<String, Long> legacyPositions = new HashMap<>();
   private final Set<String> offsetOrderedPartitions = new HashSet<>();
@@ -77,6 +79,10 @@ final class MemoryGeneration {
       String writer, Map<String, Long> positions, long sinceMicros, long untilMicros) {
     checkpoints.put(writer, new RowSink.Checkpoint(positions, sinceMicros, untilMicros, null));
     positions.forEach((name, offset) -> legacyPositions.merge(name, offset, Math::max));
+  }
+
+  long getCheckpointMicros(String writer) {
+    return checkpointTimes.getOrDefault(writer, Long.MIN_VALUE);
   }
 
   RowSink.@Nullable Checkpoint findCheckpoint(String writer) {
@@ -168,16 +174,22 @@ final class MemoryGeneration {
     }
   }
 
-  RowSink openSink(String writer) {
+  RowSink openSink(String writer, LongSupplier registryClock) {
     RowSink.Checkpoint empty =
         new RowSink.Checkpoint(Map.of(), Long.MAX_VALUE, Long.MIN_VALUE, null);
     return new RowSink() {
       private Checkpoint resumed = checkpoints.getOrDefault(writer, empty);
+      private long resumedMicros = getCheckpointMicros(writer);
       private Set<String> partitionsAtOpen = Set.copyOf(knownPartitions);
 
       @Override
       public Checkpoint getResumeCheckpoint() {
         return resumed;
+      }
+
+      @Override
+      public long getResumeCheckpointMicros() {
+        return resumedMicros;
       }
 
       @Override
@@ -189,6 +201,7 @@ final class MemoryGeneration {
       public void refreshKnownPartitions() {
         partitionsAtOpen = Set.copyOf(knownPartitions);
         resumed = checkpoints.getOrDefault(writer, empty);
+        resumedMicros = getCheckpointMicros(writer);
       }
 
       @Override
@@ -245,6 +258,7 @@ final class MemoryGeneration {
           offsetOrderedPartitions.addAll(state.listPositions().keySet());
         }
         truncations.putAll(state.listTruncations());
+        checkpointTimes.put(writer, registryClock.getAsLong());
         // As in the registry, the positions of a replaced topic stay.
         Map<String, Long> positions =
             new HashMap<>(checkpoints.getOrDefault(writer, empty).positions());

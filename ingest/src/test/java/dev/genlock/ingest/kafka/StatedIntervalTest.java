@@ -304,14 +304,36 @@ class StatedIntervalTest extends IngestFixture {
     assertThat(metrics.rejectedRecords().count()).isEqualTo(1);
   }
 
-  @Test
-  void backlogRecordWithoutAnAddedColumnAfterARowIsALoss() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void missingBacklogPrecedesTheFirstCheckpointDespiteAClockThatIsAhead(
+      boolean isRemoved, boolean restarts) {
+    clockErrorMicros = 50_000;
+    projectionIds = List.of(4);
+    topic.append(0, START_MILLIS, "a", ROW_WITHOUT_COLUMN);
+    sendRow("b", START_MICROS, 2);
+    topic.deleteBefore(0, isRemoved ? 1 : 0);
+    TopicIngester node = openNode("kafka");
+    node.refreshTopic();
+    long firstWriteMicros = generation.getCheckpointMicros("kafka");
+    advanceClock(Duration.ofSeconds(1));
+
+    catchUp(restarts ? openNode("kafka") : node);
+
+    assertThat(getCheckpoint().sinceMicros()).isEqualTo(firstWriteMicros);
+    assertThat(generation.readValue("b")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-50_000, 0, 50_000})
+  void backlogRecordWithoutAnAddedColumnAfterARowIsALoss(long errorMicros) {
+    clockErrorMicros = errorMicros;
     projectionIds = List.of(4);
     sendRow("a", START_MICROS, 1);
     topic.append(0, START_MILLIS, "a", ROW_WITHOUT_COLUMN);
     TopicIngester node = openNode("kafka");
     node.refreshTopic();
-    long firstWriteMicros = nowMicros;
+    long firstWriteMicros = generation.getCheckpointMicros("kafka");
 
     catchUp(node);
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the epoch that writes must name, so that their shard knows {@code token}
  * @param completeSince the start that it stated for this input, or null if it stated nothing
+ * @param checkpointTime the registry's time of that checkpoint, or null if there is none
  * @param knownPartitions those that any session has checkpointed in the generations that this one
  *     updates
  * @param migratedPositions the greatest positions that releases before 0.4.0 had saved in them
@@ -25,12 +26,15 @@ public record WriterReply(
     @Nullable Instant watermark,
     @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] resumeState,
     @Nullable Instant completeSince,
+    @Nullable Instant checkpointTime,
     Map<String, Long> migratedPositions,
     Set<String> knownPartitions,
     Set<String> offsetOrderedPartitions,
     Map<String, LogTruncation> truncations) {
   public WriterReply(
       long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
-    this(epoch, token, positions, watermark, null, null, Map.of(), Set.of(), Set.of(), Map.of());
+    this(
+        epoch, token, positions, watermark, null, null, null, Map.of(), Set.of(), Set.of(),
+        Map.of());
   }
 }

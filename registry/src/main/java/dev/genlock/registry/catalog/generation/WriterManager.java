@@ -78,6 +78,7 @@ public final class WriterManager {
         writer.interval().isStarted()
             ? Timestamps.toInstant(writer.interval().sinceMicros())
             : null,
+        checkpoint == null ? null : Timestamps.toInstant(checkpoint.timeMicros()),
         partitions.migratedPositions(),
         partitions.names(),
         partitions.offsetOrderedNames(),
