@@ -40,7 +40,7 @@ MUTATIONS = [
     create_mutation(
         "simultaneous-topics",
         "TopicIngester",
-        "context.sink().refreshKnownPartitions();",
+        "sink.refreshKnownPartitions();",
         "",
         "RecordOrderTest",
     ),
