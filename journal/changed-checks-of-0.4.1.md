@@ -27,13 +27,13 @@ Independent tests compared these with their earlier forms, unless a row says oth
 | `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Unchanged for the earlier archives. For the new one, it cannot tell a replay from a resumption. |
 | `HistoryScenario` | The stores' clocks replace a margin of 20 ms, and each step also runs with the node stopped. | Stricter, except that a row may be `STALE` or `NOT_FOUND` between its expiry and its observed removal |
 | `RowFileFaultTest.historyNodeReadsTheEntriesOfALoadFromTheDisk` | It runs without checkpoints. It had passed only while its seed placed none in the load. | Equal assertions, in a narrower case |
-| `AuthorityTest.revocationsHoldAfterAnEditOrAFailedAppend` | It uses credentials of 0.4.0. | No: an edited list of the new format has no such test. |
+| `AuthorityTest.revocationsHoldAfterAnEditOrAFailedAppend` | It runs with credentials of 0.4.0 and with new ones. | Yes |
 
 ## The stall of a planned stop
 
 `WriteStallTest.plannedStopsDoNotWaitForTheReaderLease` failed with 119 ms against its bound of 100, after two unrelated fixes had shifted its seed's timing.
 The trace shows no wait for a lease, which would take 1.2 s. A primary handed over with ten writes queued, and the client repeated them in one message of 1,074 bytes. The new primary took four paced rounds for them.
-The test's `batchBytes` of 1 KiB makes every batch limit a 64th of the product's. The first guess was that the message exceeded an entry, but an entry takes 4 KiB of writes; which of the limits adds the rounds was not traced.
+The test's `batchBytes` of 1 KiB makes every batch limit a 64th of the product's. The first guess was that the message exceeded an entry, but an entry takes 4 KiB of writes; the likely cause is `INITIAL_ENTRY_FRACTION`, which makes a new primary's first entries a 16th of that. It was not traced.
 
 | Longest write, ms | Seeds | Range | 100 or more |
 |---|---|---|---|
@@ -42,4 +42,4 @@ The test's `batchBytes` of 1 KiB makes every batch limit a 64th of the product's
 | 0.4.1, the product's limits | 1 to 100 | 53 to 89 | 0 |
 | 0.4.1 without stops, either size | 1 to 24 | 42 to 50 | 0 |
 
-So the bound had held only for some seeds, in 0.4.0 too. The test keeps its bound and its traffic, uses the product's limits, and runs seeds 1 to 8 instead of seed 1.
+So the bound had held only for some seeds, in 0.4.0 too. The test keeps its bound and its traffic, uses the product's limits, and runs seeds 1 to 8 instead of seed 1. It no longer covers a backlog that exceeds a first entry, which is 16 KiB at those limits.

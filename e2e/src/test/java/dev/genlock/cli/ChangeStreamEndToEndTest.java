@@ -15,7 +15,6 @@ import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.ingest.kafka.MissingRevisionPolicy;
 import dev.genlock.ingest.kafka.StopOverrides;
-import dev.genlock.launcher.cluster.JavaCommand;
 import dev.genlock.testing.FreePorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -352,23 +351,16 @@ class ChangeStreamEndToEndTest {
   private void startIngestNode(
       TestCluster cluster, TestBroker broker, String name, String... options) throws IOException {
     List<String> command =
-        JavaCommand.createCommand(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
-    command.addAll(
-        List.of(
-            "server",
+        ServerProcess.createCommand(
+            cluster.getProcesses(),
+            256,
             "--role=ingest",
             "--source=" + name + "_rows@1",
             "--topic=" + name + ".public.couriers",
             "--kafka-servers=" + broker.getAddress(),
-            "--metrics-port=" + FreePorts.findPort(),
-            "--stores=" + cluster.getProcesses().getStoreAddresses().getFirst()));
+            "--metrics-port=" + FreePorts.findPort());
     command.addAll(List.of(options));
-    ingestNodes.put(
-        name,
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve(name + ".log").toFile())
-            .start());
+    ingestNodes.put(name, ServerProcess.startProcess(command, directory.resolve(name + ".log")));
   }
 
   /** Returns the served rows in the form of the test's query. */

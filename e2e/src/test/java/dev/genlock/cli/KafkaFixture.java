@@ -17,7 +17,6 @@ import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.ingest.kafka.MissingRevisionPolicy;
 import dev.genlock.ingest.kafka.StopOverrides;
-import dev.genlock.launcher.cluster.JavaCommand;
 import dev.genlock.launcher.cluster.LocalCluster;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -302,16 +301,8 @@ abstract class KafkaFixture {
 
   /** Returns the command of an ingest node that writes {@code topic} to {@code <topic>_stats@1}. */
   static List<String> createIngestCommand(LocalCluster target, String topic) {
-    List<String> command =
-        JavaCommand.createCommand(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
-    command.addAll(
-        List.of(
-            "server",
-            "--role=ingest",
-            "--source=" + topic + "_stats@1",
-            "--topic=" + topic,
-            "--stores=" + target.getStoreAddresses().getFirst()));
-    return command;
+    return ServerProcess.createCommand(
+        target, 256, "--role=ingest", "--source=" + topic + "_stats@1", "--topic=" + topic);
   }
 
   static long sumPositions(JsonNode source) {

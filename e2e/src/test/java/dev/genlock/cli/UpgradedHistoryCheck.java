@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import dev.genlock.cli.command.GatewayClient;
-import dev.genlock.launcher.cluster.JavaCommand;
 import dev.genlock.launcher.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,19 +86,14 @@ record UpgradedHistoryCheck(RecordedRelease release, TestCluster cluster) {
 
   private Process startHistoryNode(Path log) throws IOException {
     int port = cluster.getProcesses().getUrl().getPort() + NodeRole.HISTORY.getPortOffset();
-    List<String> command =
-        JavaCommand.createCommand(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
-    command.addAll(
-        List.of(
-            "server",
+    return ServerProcess.startProcess(
+        ServerProcess.createCommand(
+            cluster.getProcesses(),
+            512,
             "--role=history",
             "--port=" + port,
-            "--output=" + release.getFile("history"),
-            "--stores=" + cluster.getProcesses().getStoreAddresses().getFirst()));
-    return new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(log.toFile())
-        .start();
+            "--output=" + release.getFile("history")),
+        log);
   }
 
   private void assertRecordedTrainingSets() {

@@ -24,6 +24,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthorityTest {
   @TempDir Path directory;
@@ -199,15 +201,22 @@ class AuthorityTest {
         authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE), text);
   }
 
-  @Test
-  void revocationsHoldAfterAnEditOrAFailedAppend() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationsHoldAfterAnEditOrAFailedAppend(boolean isOfRelease4) throws IOException {
+    Path file = authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
     for (String format :
         List.of(
             "%s",
             "%s\n0123", "\uFEFF%s\r\n", "%s # laptop\n", "01234567-0123-0123-0123-0123%s\n")) {
       Authority.IssuedToken first = issueToken("admin");
       Authority.IssuedToken second = issueToken("admin");
-      writeRevocationsOfRelease4(format.replace("%s", first.claims().jti()));
+      String edit = format.replace("%s", first.claims().jti());
+      if (isOfRelease4) {
+        writeRevocationsOfRelease4(edit);
+      } else {
+        Files.writeString(file, Files.readString(file) + edit);
+      }
 
       authority.revokeToken(UUID.fromString(second.claims().jti()));
       verifier.reload();
