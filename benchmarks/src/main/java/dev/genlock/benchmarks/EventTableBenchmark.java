@@ -38,7 +38,7 @@ import java.util.concurrent.TimeUnit;
  * view is a sum, a variance, a maximum and a filtered count over 1h, 7d and 90d.
  */
 public final class EventTableBenchmark implements AutoCloseable {
-  private static final long NOW_MICROS = 1_800_000_000_000_000L;
+  static final long NOW_MICROS = 1_800_000_000_000_000L;
   private static final long SPAN_MICROS = TimeUnit.DAYS.toMicros(90);
   private static final int ROUND_COUNT = 41;
   private static final int CALLS_PER_ROUND = 1 << 14;
@@ -50,16 +50,16 @@ public final class EventTableBenchmark implements AutoCloseable {
   private final ViewAggregator aggregator = ViewAggregator.compile(view);
   private final AggregateSelection selection =
       new AggregateSelection(aggregator.getInputTransform(), aggregator.selectAllFeatures());
-  private final TableMemory memory = new TableMemory();
+  final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
-  private final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
+  final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
   private final TableDirectory directory = new TableDirectory();
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
   private final SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
   private final AggregateReads reads = new AggregateReads();
   private final LookupBatch lookups = new LookupBatch();
   private final EventBatch batch = new EventBatch(memory.createPrefetcher());
-  private final RowBlockWriter entry = new RowBlockWriter();
+  final RowBlockWriter entry = new RowBlockWriter();
   private final LargeKeyPrefetcher prefetcher = new LargeKeyPrefetcher();
   private final byte[] keys = new byte[LOOKUPS_PER_BATCH * Long.BYTES];
   private final RowWriter row = new RowWriter(RowLayout.of(view.source()));
@@ -67,7 +67,7 @@ public final class EventTableBenchmark implements AutoCloseable {
   private final int keyCount;
   private long eventCount;
 
-  private EventTableBenchmark(int keyCount) {
+  EventTableBenchmark(int keyCount) {
     this.keyCount = keyCount;
     table.publishTo(directory, 1, 1, 1);
   }
@@ -154,11 +154,7 @@ public final class EventTableBenchmark implements AutoCloseable {
     // A table starts only a few hundred summaries in each round.
     for (int round = 0; round < 40 + keyCount / 128 && !largeKeys.isEmpty(); round++) {
       long startNanos = getCpuNanos();
-      maintainer.update(
-          consumer -> consumer.accept(table, List.of(selection.transform())), NOW_MICROS);
-      while (!slices.isEmpty()) {
-        slices.remove().run();
-      }
+      buildSummaries();
       buildNanos += getCpuNanos() - startNanos;
       for (int index = 0; index < keyCount; index += LOOKUPS_PER_BATCH) {
         readBatch();
@@ -169,7 +165,22 @@ public final class EventTableBenchmark implements AutoCloseable {
         maintainer.getByteCount(), buildNanos / eventCount);
   }
 
+  void buildSummaries() {
+    maintainer.update(
+        consumer -> consumer.accept(table, List.of(selection.transform())), NOW_MICROS);
+    while (!slices.isEmpty()) {
+      slices.remove().run();
+    }
+  }
+
   private void putEvent(long key, long timeMicros) {
+    appendEvent(key, timeMicros);
+    if (entry.getRowCount() == EVENTS_PER_ENTRY) {
+      applyEntry();
+    }
+  }
+
+  void appendEvent(long key, long timeMicros) {
     long id = ++eventCount;
     row.begin(timeMicros, timeMicros + random.nextInt(2_000_000));
     row.setLong(0, id);
@@ -180,12 +191,9 @@ public final class EventTableBenchmark implements AutoCloseable {
     int length = row.finish();
     byte[] eventKey = EventKey.encode(KeyCodec.encodeInt64(key), timeMicros, id);
     entry.append(1, eventKey, 0, eventKey.length, row.getBuffer(), 0, length);
-    if (entry.getRowCount() == EVENTS_PER_ENTRY) {
-      applyEntry();
-    }
   }
 
-  private void applyEntry() {
+  void applyEntry() {
     for (RowBlockReader rows = entry.createReader(); rows.next(); ) {
       batch.addRow(table, rows);
     }
@@ -202,6 +210,11 @@ public final class EventTableBenchmark implements AutoCloseable {
   private void readBatch() {
     drawKeys();
     readKeys(LOOKUPS_PER_BATCH);
+  }
+
+  void readKey(long key) {
+    LittleEndian.putLong(keys, 0, key);
+    readKeys(1);
   }
 
   private void drawKeys() {
@@ -273,7 +286,7 @@ public final class EventTableBenchmark implements AutoCloseable {
         "  %s: least %d, median %d CPU ns per key%n", name, nanos[0], nanos[ROUND_COUNT / 2]);
   }
 
-  private static long getCpuNanos() {
+  static long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
