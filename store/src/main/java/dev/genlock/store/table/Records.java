@@ -159,20 +159,21 @@ final class Records {
       byte[] row,
       int rowOffset) {
     int bodyLength = getRowLength(header) - RowHeader.SOURCE_HEADER_SIZE;
-    boolean writesForward = isCompact(header) && bodyLength >= Long.BYTES;
-    if (writesForward) {
-      MEMORY.set(WORD, record, header);
-    }
+    // Each word overwrites the excess of the previous one. A load would wait for those stores.
+    MEMORY.set(WORD, record, header);
     if (hasShortenedKey(header)) {
       MEMORY.set(WORD, record + COMPACT_HEADER_SIZE, LittleEndian.getLong(key, keyOffset));
     } else {
       writeBytes(key, keyOffset, record + getHeaderSize(header), getKeyLength(header));
     }
-    if (!writesForward) {
+    if (!isCompact(header)) {
+      int rowLength = getRowLength(header);
+      writeBytes(row, rowOffset, record + getSize(header) - rowLength, rowLength);
+      return;
+    } else if (bodyLength < Long.BYTES) {
       writeRow(record, header, template, row, rowOffset);
       return;
     }
-    // Each word overwrites the excess of the previous one. A load would wait for those stores.
     long eventTime = RowHeader.getEventTimeMicros(row, rowOffset);
     long createdTime = LittleEndian.getLong(row, rowOffset + RowHeader.CREATED_TIME_OFFSET);
     long body = record + getBodyOffset(header);
