@@ -3,7 +3,6 @@ package dev.genlock.store.events;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.store.table.SourceTable;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +66,8 @@ final class ChunkIndex {
   /** Returns the chunk with the least floor, or null if the tree is empty. */
   @Nullable Entry findOldestChunk(SourceTable table, long rootId) {
     loadNode(table, rootId);
-    Entry last = null;
-    while (position < length) {
-      last = readEntry();
-    }
-    return last == null ? null : findChunk(table, rootId, last.floor);
+    moveToLastEntry();
+    return position == length ? null : findChunk(table, rootId, readEntry().floor);
   }
 
   /** No chunk may have {@code floor} yet. */
@@ -88,11 +84,7 @@ final class ChunkIndex {
       SourceTable table, long rootId, EventIdentity identity, int minOrder) {
     for (long nodeId = rootId; ; nodeId = LittleEndian.getLong(node, position)) {
       loadNode(table, nodeId);
-      while (position < length
-          && identity.compareTo(getTimeMicros(), node, position + ID_OFFSET, getIdLength())
-              < minOrder) {
-        position += ID_OFFSET + getIdLength();
-      }
+      seekEntry(identity, minOrder);
       if (position == length) {
         return null;
       } else if (isLeaf()) {
@@ -101,40 +93,105 @@ final class ChunkIndex {
     }
   }
 
-  /** Applies {@code change} below a node, and returns the entries that replace it in its parent. */
-  private List<Entry> changeNode(SourceTable table, long nodeId, boolean isRoot, Entry change) {
+  /** Moves to the first entry that {@link #search} accepts, or to the end. */
+  private void seekEntry(EventIdentity identity, int minOrder) {
+    while (position < length
+        && identity.compareTo(getTimeMicros(), node, position + ID_OFFSET, getIdLength())
+            < minOrder) {
+      position += ID_OFFSET + getIdLength();
+    }
+  }
+
+  /** Moves past the first {@code maxCount} entries or past all, and returns their number. */
+  private int skipEntries(int maxCount) {
+    int count = 0;
+    for (position = HEADER_SIZE; position < length && count < maxCount; count++) {
+      position += ID_OFFSET + getIdLength();
+    }
+    return count;
+  }
+
+  private void moveToLastEntry() {
+    skipEntries(skipEntries(Integer.MAX_VALUE) - 1);
+  }
+
+  /**
+   * Applies {@code change} below a node. Returns the entries that replace it in its parent, or null
+   * if its entry there stays as it is.
+   */
+  private @Nullable List<Entry> changeNode(
+      SourceTable table, long nodeId, boolean isRoot, Entry change) {
     loadNode(table, nodeId);
-    boolean isLeaf = isLeaf();
-    List<Entry> entries = new ArrayList<>();
-    int index = 0;
-    while (position < length) {
-      entries.add(readEntry());
-      index += entries.getLast().followsFloor(change.floor) ? 0 : 1;
+    seekEntry(change.floor, 0);
+    if (!isLeaf() && position == length) {
+      moveToLastEntry();
     }
-    if (!isLeaf) {
-      index = Math.min(index, entries.size() - 1);
-      entries.addAll(index, changeNode(table, entries.remove(index).id, false, change));
-    } else if (change.id == NO_ID) {
-      entries.remove(index);
-    } else {
-      entries.add(index, change);
+    int start = position;
+    List<Entry> replacement = change.id == NO_ID ? List.of() : List.of(change);
+    if (!isLeaf()) {
+      replacement = changeNode(table, LittleEndian.getLong(node, start), false, change);
+      if (replacement == null) {
+        return null;
+      }
+      loadNode(table, nodeId);
+      position = start;
     }
-    if (entries.isEmpty()) {
+    int end = isLeaf() && change.id != NO_ID ? start : start + ID_OFFSET + getIdLength();
+    boolean changesFloor = end == length;
+    replaceEntries(start, end, replacement);
+    int entryCount = skipEntries(Integer.MAX_VALUE);
+    if (entryCount == 0) {
       table.remove(encodeKey(nodeId), recordKey, 0, recordKey.length);
       return List.of();
-    } else if (entries.size() <= MAX_ENTRY_COUNT) {
-      return List.of(saveNode(table, nodeId, isLeaf, entries));
+    } else if (entryCount > MAX_ENTRY_COUNT) {
+      return splitNode(table, nodeId, isRoot, entryCount);
     }
-    int middle = entries.size() / 2;
-    List<Entry> halves =
-        List.of(
-            saveNode(table, createId(), isLeaf, entries.subList(0, middle)),
-            saveNode(
-                table,
-                isRoot ? createId() : nodeId,
-                isLeaf,
-                entries.subList(middle, entries.size())));
-    return isRoot ? List.of(saveNode(table, nodeId, false, halves)) : halves;
+    saveNode(table, nodeId);
+    return changesFloor ? List.of(createParentEntry(nodeId)) : null;
+  }
+
+  /** Saves the loaded node as two, and returns their entries. A root becomes their parent. */
+  private List<Entry> splitNode(SourceTable table, long nodeId, boolean isRoot, int entryCount) {
+    int fullLength = length;
+    skipEntries(entryCount / 2);
+    int middle = position;
+    length = middle;
+    Entry newerHalf = createParentEntry(createId());
+    saveNode(table, newerHalf.id);
+    length = fullLength;
+    replaceEntries(HEADER_SIZE, middle, List.of());
+    Entry olderHalf = createParentEntry(isRoot ? createId() : nodeId);
+    saveNode(table, olderHalf.id);
+    List<Entry> halves = List.of(newerHalf, olderHalf);
+    if (isRoot) {
+      node[0] = 0;
+      replaceEntries(HEADER_SIZE, length, halves);
+      saveNode(table, nodeId);
+    }
+    return halves;
+  }
+
+  /** Replaces the bytes of the loaded node from {@code start} to before {@code end}. */
+  private void replaceEntries(int start, int end, List<Entry> entries) {
+    int newEnd = start;
+    for (Entry entry : entries) {
+      newEnd += ID_OFFSET + entry.floor.idLength;
+    }
+    int newLength = newEnd + length - end;
+    if (newLength > node.length) {
+      node = Arrays.copyOf(node, 2 * newLength);
+    }
+    System.arraycopy(node, end, node, newEnd, length - end);
+    length = newLength;
+    int offset = start;
+    for (Entry entry : entries) {
+      EventIdentity floor = entry.floor;
+      LittleEndian.putLong(node, offset, entry.id);
+      LittleEndian.putLong(node, offset + TIME_OFFSET, floor.timeMicros);
+      node[offset + ID_LENGTH_OFFSET] = (byte) floor.idLength;
+      System.arraycopy(floor.id, floor.idOffset, node, offset + ID_OFFSET, floor.idLength);
+      offset += ID_OFFSET + floor.idLength;
+    }
   }
 
   /** A missing node is an empty leaf. */
@@ -150,24 +207,14 @@ final class ChunkIndex {
     }
   }
 
-  /** Returns the node's entry for its parent. */
-  private Entry saveNode(SourceTable table, long nodeId, boolean isLeaf, List<Entry> entries) {
-    node[0] = (byte) (isLeaf ? 1 : 0);
-    length = HEADER_SIZE;
-    for (Entry entry : entries) {
-      EventIdentity floor = entry.floor;
-      if (length + ID_OFFSET + floor.idLength > node.length) {
-        node = Arrays.copyOf(node, 2 * (length + ID_OFFSET + floor.idLength));
-      }
-      LittleEndian.putLong(node, length, entry.id);
-      LittleEndian.putLong(node, length + TIME_OFFSET, floor.timeMicros);
-      node[length + ID_LENGTH_OFFSET] = (byte) floor.idLength;
-      System.arraycopy(floor.id, floor.idOffset, node, length + ID_OFFSET, floor.idLength);
-      length += ID_OFFSET + floor.idLength;
-    }
-    position = length;
+  private void saveNode(SourceTable table, long nodeId) {
     table.put(encodeKey(nodeId), recordKey, 0, recordKey.length, node, 0, length);
-    return new Entry(entries.getLast().floor, nodeId);
+  }
+
+  /** Returns the entry of the loaded node under the id {@code nodeId}. */
+  private Entry createParentEntry(long nodeId) {
+    moveToLastEntry();
+    return new Entry(readEntry().floor, nodeId);
   }
 
   private Entry readEntry() {
