@@ -40,6 +40,7 @@ final class RowLoader {
   int addRows(RowBlockReader rows, boolean areUnshared, boolean areInFile) {
     byte[] bytes = rows.getBuffer();
     int rowCount = 0;
+    ShardTable table = null;
     while (rows.next()) {
       int tableId = rows.getTableId();
       if (!state.getLoadedSources().contains(TableIds.getBaseId(tableId))) {
@@ -54,7 +55,9 @@ final class RowLoader {
         state.applyToArchive(rows);
         continue;
       }
-      ShardTable table = state.findTableForRow(TableIds.getBaseId(tableId));
+      if (table == null || table.getId() != TableIds.getBaseId(tableId)) {
+        table = state.findTableForRow(TableIds.getBaseId(tableId));
+      }
       if (table == null) {
         continue;
       }
