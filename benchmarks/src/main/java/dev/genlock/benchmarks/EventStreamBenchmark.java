@@ -126,7 +126,9 @@ public final class EventStreamBenchmark {
 
   private void lookUpEvents() {
     for (RowBlockReader row = fixture.entry.createReader(); row.next(); ) {
-      prefetcher.addKey(fixture.table, row.computeEntityKeyHash());
+      if (fixture.table.mayContain(row.getBuffer(), row.getKeyOffset(), row.getKeyLength())) {
+        prefetcher.addKey(fixture.table, row.computeEntityKeyHash());
+      }
     }
     prefetcher.flush();
     for (RowBlockReader row = fixture.entry.createReader(); row.next(); ) {

@@ -2,13 +2,15 @@ package dev.genlock.store.events;
 
 import dev.genlock.core.row.LittleEndian;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the chunks that {@link ChunkReader} describes, into a reused buffer. */
 final class ChunkWriter {
   /** A larger chunk is split, unless it has only one event. */
   static final int MAX_CHUNK_BYTES = 8 << 10;
+
+  /** New events fill a chunk up to this count, so that a few late ones do not split it. */
+  static final int FILLED_EVENT_COUNT = 56;
 
   private static final long LOW_BITS = 0x7F7F_7F7F_7F7F_7F7FL;
 
@@ -44,7 +46,6 @@ final class ChunkWriter {
   void begin() {
     eventCount = 0;
     length = ChunkReader.HEADER_SIZE;
-    previous.resize(0);
   }
 
   boolean fitsChunk() {
@@ -66,23 +67,34 @@ final class ChunkWriter {
   void appendEvent(StoredEvent event) {
     int wordCount = event.wordCount;
     reserve(1 + Integer.BYTES + wordCount + (wordCount + 1) * Long.BYTES);
-    eventCount++;
-    chunk[length++] = (byte) (wordCount > 0xFF ? 0 : wordCount);
+    if (wordCount != previous.wordCount) {
+      previous.resize(wordCount);
+    }
+    byte[] output = chunk;
+    byte[] words = event.bytes;
+    byte[] previousWords = previous.bytes;
+    int maskOffset = length + 1;
+    output[length] = (byte) (wordCount > 0xFF ? 0 : wordCount);
     if (wordCount > 0xFF) {
-      LittleEndian.putInt(chunk, length, wordCount);
-      length += Integer.BYTES;
+      LittleEndian.putInt(output, maskOffset, wordCount);
+      maskOffset += Integer.BYTES;
     }
-    int maskOffset = length;
-    length += wordCount;
+    // The first event differs from zeros.
+    long previousMask = eventCount == 0 ? 0 : -1;
+    int offset = maskOffset + wordCount;
     for (int index = 0; index < wordCount; index++) {
-      long difference = event.getWord(index) ^ previous.getWord(index);
+      int wordOffset = index * Long.BYTES;
+      long word = LittleEndian.getLong(words, wordOffset);
+      long difference = word ^ (LittleEndian.getLong(previousWords, wordOffset) & previousMask);
+      LittleEndian.putLong(previousWords, wordOffset, word);
       // The high bit of each byte becomes 1 if any bit of that byte is.
-      int bits = (int) Long.compress(((difference & LOW_BITS) + LOW_BITS) | difference, ~LOW_BITS);
-      chunk[maskOffset + index] = (byte) bits;
-      LittleEndian.putLong(chunk, length, Long.compress(difference, ChunkReader.BYTE_MASKS[bits]));
-      length += Integer.bitCount(bits);
+      long highBits = (((difference & LOW_BITS) + LOW_BITS) | difference) & ~LOW_BITS;
+      output[maskOffset + index] = (byte) Long.compress(highBits, ~LOW_BITS);
+      LittleEndian.putLong(output, offset, Long.compress(difference, (highBits >>> 7) * 0xFF));
+      offset += Long.bitCount(highBits);
     }
-    previous.copyFrom(event);
+    length = offset;
+    eventCount++;
   }
 
   /**
@@ -92,21 +104,20 @@ final class ChunkWriter {
    * @return the number of added events, less that of removed ones
    */
   int writeChanges(
-      ChunkReader source, List<EventChange> changes, int start, int end, ChangeListener listener) {
+      ChunkReader source, EventChange[] changes, int start, int end, ChangeListener listener) {
     begin();
     int unreadCount = source.getEventCount();
     int eventOffset = source.position;
     boolean hasEvent = source.readEvent();
     newestMicros =
         Math.max(
-            changes.get(start).identity.timeMicros,
-            hasEvent ? source.event.getTimeMicros() : Long.MIN_VALUE);
+            changes[start].timeMicros, hasEvent ? source.event.getTimeMicros() : Long.MIN_VALUE);
     boolean followsChange = false;
     int copiedCount = 0;
     areChangesOldest = true;
     for (int index = start; index < end; index++) {
-      EventChange change = changes.get(index);
-      for (; hasEvent && source.event.compareTo(change.identity) > 0; copiedCount++) {
+      EventChange change = changes[index];
+      for (; hasEvent && source.event.compareTo(change) > 0; copiedCount++) {
         if (followsChange) {
           appendEvent(source.event);
         } else {
@@ -119,7 +130,7 @@ final class ChunkWriter {
         eventOffset = source.position;
         hasEvent = source.readEvent();
       }
-      boolean isReplaced = hasEvent && source.event.compareTo(change.identity) == 0;
+      boolean isReplaced = hasEvent && source.event.compareTo(change) == 0;
       StoredEvent newEvent = change.isRemoval() ? null : change.copyEvent(writtenEvent);
       listener.handleChange(change, isReplaced ? source.event : null, newEvent);
       if (isReplaced) {
@@ -139,6 +150,13 @@ final class ChunkWriter {
       appendRemainder(source, unreadCount - copiedCount);
     }
     return eventCount - source.getEventCount();
+  }
+
+  /** Writes a copy of the newly opened {@code source}, to which no event may be appended. */
+  void copyChunk(ChunkReader source) {
+    begin();
+    appendBytes(source.chunk, source.position, source.length);
+    eventCount = source.getEventCount();
   }
 
   /** Appends the events of the newly opened {@code source}, after the last one, {@code last}. */

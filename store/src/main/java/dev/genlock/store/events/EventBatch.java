@@ -1,10 +1,12 @@
 package dev.genlock.store.events;
 
+import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.table.KeyPrefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the events of a log entry or a row block by entity key, and then applies those of each
@@ -18,16 +20,13 @@ public final class EventBatch {
   private static final int MIN_SLOT_COUNT = 64;
   private static final int MAX_RETAINED_RECORD_BYTES = 2 * ChunkWriter.MAX_CHUNK_BYTES;
 
-  /** The changes of one entity key, whose hash is {@code hash}, in the order of their addition. */
-  private record KeyChanges(EventTable table, long hash, List<EventChange> changes) {}
-
   private final KeyPrefetcher rowPrefetcher;
   private final LargeKeyPrefetcher largeKeyPrefetcher = new LargeKeyPrefetcher();
   private final ChunkReader[] records = new ChunkReader[WINDOW_KEY_COUNT];
   private List<KeyChanges> keys = new ArrayList<>();
 
-  /** An open-addressing index of {@link #keys}. A slot holds an index plus 1, or 0 if empty. */
-  private int[] slots = new int[MIN_SLOT_COUNT];
+  /** An open-addressing index of {@link #keys}. */
+  private @Nullable KeyChanges[] slots = new KeyChanges[MIN_SLOT_COUNT];
 
   public EventBatch(KeyPrefetcher rowPrefetcher) {
     this.rowPrefetcher = rowPrefetcher;
@@ -40,24 +39,21 @@ public final class EventBatch {
    */
   public void addRow(EventTable table, RowBlockReader row) {
     byte[] bytes = row.getBuffer();
-    EventChange change =
-        new EventChange(
-            bytes,
-            row.getKeyOffset(),
-            row.getKeyLength(),
-            bytes,
-            row.getRowOffset(),
-            row.getRowLength());
+    int keyOffset = row.getKeyOffset();
+    int entityKeyLength = EventKey.getEntityKeyLength(bytes, keyOffset, row.getKeyLength());
     long hash = row.computeEntityKeyHash();
-    int slot = findSlot(table, hash, change);
-    if (slots[slot] == 0) {
-      keys.add(new KeyChanges(table, hash, new ArrayList<>(2)));
-      slots[slot] = keys.size();
+    int slot = findSlot(table, hash, bytes, keyOffset, entityKeyLength);
+    KeyChanges key = slots[slot];
+    if (key == null) {
+      key = new KeyChanges(table, hash, bytes, keyOffset, entityKeyLength);
+      keys.add(key);
+      slots[slot] = key;
+      if (2 * keys.size() > slots.length) {
+        growIndex();
+      }
     }
-    keys.get(slots[slot] - 1).changes.add(change);
-    if (2 * keys.size() > slots.length) {
-      growIndex();
-    }
+    key.addChange(
+        new EventChange(bytes, keyOffset, row.getKeyLength(), entityKeyLength, row.getRowLength()));
   }
 
   /** Applies and forgets the added rows. */
@@ -67,13 +63,13 @@ public final class EventBatch {
     }
     List<KeyChanges> addedKeys = keys;
     keys = new ArrayList<>(addedKeys.size());
-    slots = new int[Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(addedKeys.size()))];
+    slots = new KeyChanges[Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(addedKeys.size()))];
     for (int start = 0; start < addedKeys.size(); start += WINDOW_KEY_COUNT) {
       int end = Math.min(start + WINDOW_KEY_COUNT, addedKeys.size());
       prepareKeys(addedKeys, start, end);
       for (int index = start; index < end; index++) {
         ChunkReader record = records[index - start];
-        addedKeys.get(index).table.changeKey(record, addedKeys.get(index).changes);
+        addedKeys.get(index).table.changeKey(record, addedKeys.get(index));
         if (record.chunk.length > MAX_RETAINED_RECORD_BYTES) {
           records[index - start] = new ChunkReader();
         }
@@ -81,15 +77,12 @@ public final class EventBatch {
     }
   }
 
-  private int findSlot(EventTable table, long hash, EventChange change) {
+  private int findSlot(EventTable table, long hash, byte[] bytes, int keyOffset, int keyLength) {
     int mask = slots.length - 1;
     // The keys of one shard share some bits of their hashes.
     int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & mask;
-    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      KeyChanges key = keys.get(slots[slot] - 1);
-      if (key.hash == hash
-          && key.table.equals(table)
-          && key.changes.getFirst().hasSameEntityKey(change)) {
+    for (KeyChanges key; (key = slots[slot]) != null; slot = (slot + 1) & mask) {
+      if (key.hash == hash && key.table.equals(table) && key.hasKey(bytes, keyOffset, keyLength)) {
         break;
       }
     }
@@ -97,14 +90,13 @@ public final class EventBatch {
   }
 
   private void growIndex() {
-    slots = new int[4 * slots.length];
-    for (int index = 0; index < keys.size(); index++) {
-      KeyChanges key = keys.get(index);
-      slots[findSlot(key.table, key.hash, key.changes.getFirst())] = index + 1;
+    slots = new KeyChanges[4 * slots.length];
+    for (KeyChanges key : keys) {
+      slots[findSlot(key.table, key.hash, key.key, key.keyOffset, key.keyLength)] = key;
     }
   }
 
-  /** Sorts the changes of the keys in a range, opens their records, and prefetches the rest. */
+  /** Opens the records of the keys in a range, and prefetches what else their changes need. */
   private void prepareKeys(List<KeyChanges> addedKeys, int start, int end) {
     for (int index = start; index < end; index++) {
       rowPrefetcher.addKey(addedKeys.get(index).table, addedKeys.get(index).hash);
@@ -112,11 +104,9 @@ public final class EventBatch {
     rowPrefetcher.flush();
     for (int index = start; index < end; index++) {
       KeyChanges key = addedKeys.get(index);
-      EventChange.sortChanges(key.changes);
-      EventChange first = key.changes.getFirst();
       ChunkReader record = records[index - start];
-      key.table.loadRecord(first.key, first.keyOffset, first.entityKeyLength, record);
-      if (key.table.predictSeal(record, key.changes)) {
+      key.table.loadRecord(key, record);
+      if (key.table.predictSeal(record, key)) {
         largeKeyPrefetcher.addReference(record.chunk, key.table.largeKeys);
       }
     }

@@ -4,7 +4,7 @@ import dev.genlock.core.row.EventKey;
 import java.util.Arrays;
 
 /** A position among the events of one key: by time, and then by the unsigned bytes of the id. */
-final class EventIdentity implements Comparable<EventIdentity> {
+sealed class EventIdentity implements Comparable<EventIdentity> permits EventChange {
   static final EventIdentity MIN = new EventIdentity(Long.MIN_VALUE, new byte[0]);
   static final EventIdentity MAX = new EventIdentity(Long.MAX_VALUE, new byte[0]);
 
@@ -33,7 +33,7 @@ final class EventIdentity implements Comparable<EventIdentity> {
         EventKey.getIdLength(key, offset, length));
   }
 
-  int compareTo(long otherMicros, byte[] otherId, int offset, int length) {
+  final int compareTo(long otherMicros, byte[] otherId, int offset, int length) {
     return timeMicros != otherMicros
         ? Long.compare(timeMicros, otherMicros)
         : Arrays.compareUnsigned(
@@ -41,7 +41,7 @@ final class EventIdentity implements Comparable<EventIdentity> {
   }
 
   @Override
-  public int compareTo(EventIdentity other) {
+  public final int compareTo(EventIdentity other) {
     return compareTo(other.timeMicros, other.id, other.idOffset, other.idLength);
   }
 }

@@ -7,9 +7,7 @@ import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableFactory;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,6 +32,7 @@ public final class EventTable implements SourceTable {
   private static final int REPLACED_BYTES_PER_RECLAIM = 64 << 10;
 
   private static final ChunkWriter.ChangeListener IGNORE_CHANGES = (_, _, _) -> {};
+  private static final EventChange[] NO_CHANGES = {};
 
   final TableSummaries summaries;
   private final LargeKeySet keys;
@@ -47,6 +46,10 @@ public final class EventTable implements SourceTable {
   private final LargeKeyWriter largeKeyWriter = new LargeKeyWriter(writer);
   private byte[] headRecord = new byte[KeyReference.SIZE + ChunkReader.HEADER_SIZE];
   private long rowCount;
+
+  /** No event is newer. */
+  private long maxEventMicros = Long.MIN_VALUE;
+
   private int bytesSinceReclaim;
 
   /** Takes over the empty {@code entityKeys}, a table of {@code memory} that may be published. */
@@ -70,9 +73,14 @@ public final class EventTable implements SourceTable {
       byte[] row,
       int rowOffset,
       int rowLength) {
-    EventChange change = new EventChange(key, keyOffset, keyLength, row, rowOffset, rowLength);
-    loadRecord(key, keyOffset, change.entityKeyLength, reader);
-    changeKey(reader, List.of(change));
+    byte[] bytes = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength + rowLength);
+    System.arraycopy(row, rowOffset, bytes, keyLength, rowLength);
+    int entityKeyLength = EventKey.getEntityKeyLength(bytes, 0, keyLength);
+    KeyChanges changes =
+        new KeyChanges(this, KeyHash.compute(bytes, 0, entityKeyLength), bytes, 0, entityKeyLength);
+    changes.addChange(new EventChange(bytes, 0, keyLength, entityKeyLength, rowLength));
+    loadRecord(changes, reader);
+    changeKey(reader, changes);
   }
 
   @Override
@@ -110,7 +118,7 @@ public final class EventTable implements SourceTable {
 
   @Override
   public boolean contains(long hash, byte[] key, int keyOffset, int keyLength) {
-    if (!EventKey.isEventKey(key, keyOffset, keyLength)) {
+    if (!mayContain(key, keyOffset, keyLength)) {
       return false;
     }
     EventIdentity identity = EventIdentity.borrow(key, keyOffset, keyLength);
@@ -121,6 +129,13 @@ public final class EventTable implements SourceTable {
       largeKey.tryLoadChunk(largeKey.getChunk(identity).id(), reader);
     }
     return reader.trySeek(identity);
+  }
+
+  /** Most events of a stream are newer than all that its earlier entries have written. */
+  @Override
+  public boolean mayContain(byte[] key, int keyOffset, int keyLength) {
+    return EventKey.isEventKey(key, keyOffset, keyLength)
+        && EventKey.getTimeMicros(key, keyOffset, keyLength) <= maxEventMicros;
   }
 
   @Override
@@ -182,34 +197,24 @@ public final class EventTable implements SourceTable {
     record.tryLoad(entityKeys, hash, key, keyOffset, keyLength);
   }
 
+  void loadRecord(KeyChanges key, ChunkReader record) {
+    record.tryLoad(entityKeys, key.hash, key.key, key.keyOffset, key.keyLength);
+  }
+
   LargeKey getLargeKey(ChunkReader head, byte[] entityKey) {
     return keys.openKey(head.chunk, entityKey, 0, entityKey.length);
   }
 
-  private LargeKey getLargeKey(ChunkReader head, EventChange change) {
-    return keys.openKey(head.chunk, change.key, change.keyOffset, change.entityKeyLength);
-  }
-
-  /**
-   * Applies {@code changes}, which descend strictly by identity, to the entity key whose record is
-   * newly opened in {@code record}.
-   */
-  void changeKey(ChunkReader record, List<EventChange> changes) {
-    EventChange first = changes.getFirst();
+  /** Applies the changes of the entity key whose record is newly opened in {@code record}. */
+  void changeKey(ChunkReader record, KeyChanges key) {
+    EventChange[] changes = key.sortChanges();
+    maxEventMicros = Math.max(maxEventMicros, changes[0].timeMicros);
     bytesSinceReclaim += record.length;
-    if (record.isHead() && !extendsHead(record, changes)) {
-      mergeIntoChunks(getLargeKey(record, first), record, changes);
+    if (record.isHead()) {
+      changeLargeKey(record, key, changes);
     } else {
-      rowCount += writer.writeChanges(record, changes, 0, changes.size(), IGNORE_CHANGES);
-      if (!record.isHead()) {
-        saveSmallKey(first.key, first.keyOffset, first.entityKeyLength);
-      } else if (fitsHead(writer.eventCount) && writer.length <= MAX_HEAD_BYTES) {
-        System.arraycopy(record.chunk, 0, headRecord, 0, KeyReference.SIZE);
-        KeyReference.incrementVersion(headRecord);
-        saveHead(first.key, first.keyOffset, first.entityKeyLength);
-      } else {
-        appendToChunks(getLargeKey(record, first), record);
-      }
+      rowCount += writer.writeChanges(record, changes, 0, changes.length, IGNORE_CHANGES);
+      saveSmallKey(key.hash, key.key, key.keyOffset, key.keyLength);
     }
     if (bytesSinceReclaim >= REPLACED_BYTES_PER_RECLAIM) {
       bytesSinceReclaim = 0;
@@ -218,51 +223,83 @@ public final class EventTable implements SourceTable {
   }
 
   /** Returns whether {@link #changeKey} will probably change the sealed chunks of a large key. */
-  boolean predictSeal(ChunkReader record, List<EventChange> changes) {
+  boolean predictSeal(ChunkReader record, KeyChanges key) {
     return record.isHead()
-        && !(fitsHead(record.getEventCount() + changes.size()) && extendsHead(record, changes));
+        && (record.getEventCount() + key.count > getMaxHeadEventCount()
+            || key.oldestMicros <= KeyReference.getSealedMicros(record.chunk));
   }
 
-  private boolean fitsHead(int eventCount) {
-    return eventCount <= (summaries.allowsHeads() ? MAX_HEAD_EVENT_COUNT : 0);
+  private int getMaxHeadEventCount() {
+    return summaries.allowsHeads() ? MAX_HEAD_EVENT_COUNT : 0;
   }
 
-  /** Returns whether {@code changes} follow all sealed events, and about fit a chunk with head. */
-  private static boolean extendsHead(ChunkReader head, List<EventChange> changes) {
-    if (head.getEventCount() + changes.size() > ChunkReader.MAX_EVENT_COUNT
-        || changes.getLast().identity.timeMicros <= KeyReference.getSealedMicros(head.chunk)) {
-      return false;
+  /** Gives the newest changes to {@code head}, and the others to the sealed chunks. */
+  private void changeLargeKey(ChunkReader head, KeyChanges key, EventChange[] changes) {
+    int headChangeCount = countHeadChanges(head, changes);
+    if (headChangeCount > 0) {
+      rowCount += writer.writeChanges(head, changes, 0, headChangeCount, IGNORE_CHANGES);
+    } else {
+      writer.copyChunk(head);
     }
+    boolean fitsHead =
+        writer.eventCount <= getMaxHeadEventCount() && writer.length <= MAX_HEAD_BYTES;
+    if (fitsHead && headChangeCount == changes.length) {
+      int length = copyHead();
+      System.arraycopy(head.chunk, 0, headRecord, 0, KeyReference.SIZE);
+      KeyReference.incrementVersion(headRecord);
+      entityKeys.put(key.hash, key.key, key.keyOffset, key.keyLength, headRecord, 0, length);
+    } else {
+      LargeKey largeKey = keys.openKey(head.chunk, key.key, key.keyOffset, key.keyLength);
+      changeChunks(largeKey, head, fitsHead, changes, headChangeCount);
+    }
+  }
+
+  /**
+   * Returns how many of the first {@code changes} follow all sealed events, or 0 unless they about
+   * fit one chunk with {@code head}.
+   */
+  private static int countHeadChanges(ChunkReader head, EventChange[] changes) {
+    long sealedMicros = KeyReference.getSealedMicros(head.chunk);
     int length = head.length;
-    for (int index = 0; index < changes.size(); index++) {
-      length += changes.get(index).rowLength;
+    int count = 0;
+    for (; count < changes.length && changes[count].timeMicros > sealedMicros; count++) {
+      length += changes[count].rowLength;
+      if (length > ChunkWriter.MAX_CHUNK_BYTES
+          || head.getEventCount() + count == ChunkWriter.FILLED_EVENT_COUNT) {
+        return 0;
+      }
     }
-    return length <= ChunkWriter.MAX_CHUNK_BYTES;
+    return count;
   }
 
-  /** Saves the reference in {@code headRecord} with the events in {@code writer}. */
-  private void saveHead(byte[] key, int keyOffset, int keyLength) {
+  /** Copies the events in {@code writer} to {@code headRecord}, and returns that one's length. */
+  private int copyHead() {
     int length = KeyReference.SIZE + writer.length;
     if (length > headRecord.length) {
       headRecord = Arrays.copyOf(headRecord, 2 * length);
     }
     System.arraycopy(writer.finishChunk(), 0, headRecord, KeyReference.SIZE, writer.length);
-    long hash = KeyHash.compute(key, keyOffset, keyLength);
-    entityKeys.put(hash, key, keyOffset, keyLength, headRecord, 0, length);
+    return length;
   }
 
-  private void saveEmptyHead(LargeKey key) {
+  private int copyEmptyHead() {
+    writer.begin();
+    return copyHead();
+  }
+
+  /** Saves the head in {@code headRecord} with a new reference to {@code key}. */
+  private void saveLargeKey(LargeKey key, int recordLength) {
     if (key.eventCount >= TableSummaries.EAGER_EVENT_COUNT && !key.isResident()) {
       keys.retainKey(key);
     }
     KeyReference.write(headRecord, key);
-    writer.begin();
-    saveHead(key.entityKey, 0, key.entityKey.length);
+    int keyLength = key.entityKey.length;
+    long hash = KeyHash.compute(key.entityKey, 0, keyLength);
+    entityKeys.put(hash, key.entityKey, 0, keyLength, headRecord, 0, recordLength);
   }
 
   /** Makes the events in {@code writer} the content of the entity key. */
-  private void saveSmallKey(byte[] key, int keyOffset, int keyLength) {
-    long hash = KeyHash.compute(key, keyOffset, keyLength);
+  private void saveSmallKey(long hash, byte[] key, int keyOffset, int keyLength) {
     if (writer.eventCount == 0) {
       entityKeys.remove(hash, key, keyOffset, keyLength);
     } else if (writer.fitsChunk()) {
@@ -273,7 +310,7 @@ public final class EventTable implements SourceTable {
       largeKey.sealedMicros = writer.newestMicros;
       largeKeyWriter.createChunks(largeKey);
 
-      saveEmptyHead(largeKey);
+      saveLargeKey(largeKey, copyEmptyHead());
       summaries.handleGrowth(largeKey, 0);
     }
   }
@@ -282,64 +319,61 @@ public final class EventTable implements SourceTable {
   private void sealHead(LargeKey key) {
     key.tryLoadRecord(reader);
     if (reader.getEventCount() > 0) {
-      mergeIntoChunks(key, reader, List.of());
+      writer.copyChunk(reader);
+      changeChunks(key, reader, false, NO_CHANGES, 0);
     }
   }
 
-  /** Seals the events in {@code writer}, which replace those of {@code head}. */
-  private void appendToChunks(LargeKey key, ChunkReader head) {
-    changeChunks(
-        key,
-        head,
-        writer.newestMicros,
-        () -> {
-          summaries.insertEvents(key, largeKeyWriter.appendEvents(key));
-          saveEmptyHead(key);
-        });
-  }
-
-  /** Applies the events of {@code head}, and then {@code changes}, to the sealed chunks. */
-  private void mergeIntoChunks(LargeKey key, ChunkReader head, List<EventChange> changes) {
-    byte[] entityKey = key.entityKey;
-    List<EventChange> merged = new ArrayList<>(head.getEventCount() + changes.size());
-    while (head.readEvent()) {
-      merged.add(EventChange.copyOf(entityKey, head.event));
-      writer.changedByteCount -= merged.getLast().getEncodedLength(head.event);
-    }
-    merged.addAll(changes);
-    EventChange.sortChanges(merged);
-    changeChunks(
-        key,
-        head,
-        merged.getFirst().identity.timeMicros,
-        () -> {
-          rowCount -= key.eventCount + head.getEventCount();
-          largeKeyWriter.changeChunks(key, merged, summaries.beginChanges(key));
-          summaries.finishChanges(key);
-          rowCount += key.eventCount;
-          if (!changes.isEmpty() && largeKeyWriter.tryMergeChunks(key)) {
-            saveSmallKey(entityKey, 0, entityKey.length);
-            key.removeChunks();
-            summaries.removeSummaries(key);
-            keys.removeKey(key);
-          } else {
-            saveEmptyHead(key);
-          }
-        });
-  }
-
-  /** Runs {@code change} under the key's lock. It seals no event after {@code newestMicros}. */
-  private void changeChunks(LargeKey key, ChunkReader head, long newestMicros, Runnable change) {
+  /**
+   * Applies {@code changes} from {@code start} on to the sealed chunks, under the key's lock.
+   * Before that it seals the new head in {@code writer}, unless that {@code fitsHead} and may stay.
+   */
+  private void changeChunks(
+      LargeKey key, ChunkReader oldHead, boolean fitsHead, EventChange[] changes, int start) {
     long oldEventCount = key.eventCount;
+    int changeCount = changes.length - start;
+    long newestMicros = changeCount == 0 ? Long.MIN_VALUE : changes[start].timeMicros;
+    // Every event of a head follows the sealed ones, and a key that may become small has no head.
+    boolean keepsHead =
+        fitsHead
+            && newestMicros <= key.sealedMicros
+            && oldEventCount - changeCount > LargeKeyWriter.MAX_MERGED_EVENT_COUNT;
     long stamp = key.writeLock();
     try {
-      key.sealedVersion = KeyReference.getVersion(head.chunk) + 1;
-      key.sealedMicros = Math.max(key.sealedMicros, newestMicros);
-      keys.changeChunks(key, change);
+      key.sealedVersion = KeyReference.getVersion(oldHead.chunk) + 1;
+      keys.changeChunks(
+          key,
+          () -> {
+            if (!keepsHead && writer.eventCount > 0) {
+              summaries.insertEvents(key, largeKeyWriter.appendEvents(key));
+            }
+            int recordLength = keepsHead ? copyHead() : copyEmptyHead();
+            if (changeCount > 0) {
+              key.sealedMicros = Math.max(key.sealedMicros, newestMicros);
+              rowCount -= key.eventCount;
+              largeKeyWriter.changeChunks(key, changes, start, summaries.beginChanges(key));
+              summaries.finishChanges(key);
+              rowCount += key.eventCount;
+            }
+            if (changeCount > 0 && largeKeyWriter.tryMergeChunks(key)) {
+              replaceBySmallKey(key);
+            } else {
+              saveLargeKey(key, recordLength);
+            }
+          });
     } finally {
       key.unlockWrite(stamp);
     }
     bytesSinceReclaim += largeKeyWriter.getLoadedLength();
     summaries.handleGrowth(key, oldEventCount);
+  }
+
+  /** Makes the events in {@code writer} the content of {@code key}, and removes its chunks. */
+  private void replaceBySmallKey(LargeKey key) {
+    int keyLength = key.entityKey.length;
+    saveSmallKey(KeyHash.compute(key.entityKey, 0, keyLength), key.entityKey, 0, keyLength);
+    key.removeChunks();
+    summaries.removeSummaries(key);
+    keys.removeKey(key);
   }
 }

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Changes the sealed chunks of one table's large keys, whose locks the caller holds. */
 final class LargeKeyWriter {
+  /** Well below the limit of a chunk, so that a key does not change its form with each write. */
+  static final int MAX_MERGED_EVENT_COUNT = ChunkReader.MAX_EVENT_COUNT / 2;
+
   private final ChunkReader reader = new ChunkReader();
   private final ChunkWriter writer;
   private final List<StoredEvent> decodedEvents = new ArrayList<>();
@@ -19,11 +22,12 @@ final class LargeKeyWriter {
     saveChunk(key, EventIdentity.MIN, key.addChunk(EventIdentity.MIN));
   }
 
-  /** Applies {@code changes}, which descend strictly by identity. */
-  void changeChunks(LargeKey key, List<EventChange> changes, ChunkWriter.ChangeListener listener) {
-    for (int start = 0, end = 0; start < changes.size(); start = end) {
-      ChunkIndex.Entry chunk = key.getChunk(changes.get(end++).identity);
-      while (end < changes.size() && chunk.followsFloor(changes.get(end).identity)) {
+  /** Applies {@code changes} from {@code firstIndex} on, which descend strictly by identity. */
+  void changeChunks(
+      LargeKey key, EventChange[] changes, int firstIndex, ChunkWriter.ChangeListener listener) {
+    for (int start = firstIndex, end = firstIndex; start < changes.length; start = end) {
+      ChunkIndex.Entry chunk = key.getChunk(changes[end++]);
+      while (end < changes.length && chunk.followsFloor(changes[end])) {
         end++;
       }
       key.tryLoadChunk(chunk.id(), reader);
@@ -49,7 +53,7 @@ final class LargeKeyWriter {
     StoredEvent oldestEvent = decodedEvents.get(eventCount - 1);
     ChunkIndex.Entry newest = key.getChunk(EventIdentity.MAX);
     key.tryLoadChunk(newest.id(), reader);
-    if (eventCount + reader.getEventCount() <= ChunkReader.MAX_EVENT_COUNT
+    if (eventCount + reader.getEventCount() <= ChunkWriter.FILLED_EVENT_COUNT
         && writer.length + reader.length <= ChunkWriter.MAX_CHUNK_BYTES) {
       writer.appendChunk(oldestEvent, reader);
       key.saveChunk(newest.id(), writer);
@@ -57,6 +61,7 @@ final class LargeKeyWriter {
       key.saveChunk(key.addChunk(oldestEvent.copyIdentity()), writer);
     }
     key.eventCount += eventCount;
+    key.sealedMicros = decodedEvents.getFirst().getTimeMicros();
     return decodedEvents.subList(0, eventCount);
   }
 
@@ -83,7 +88,7 @@ final class LargeKeyWriter {
         Math.clamp(
             (long) eventCount * ChunkWriter.MAX_CHUNK_BYTES / writer.length,
             1,
-            ChunkReader.MAX_EVENT_COUNT);
+            ChunkWriter.FILLED_EVENT_COUNT);
     // Events that arrive in either order of time leave full chunks behind.
     int newestCount;
     if (writer.areChangesNewest && key.getChunk(EventIdentity.MAX).followsFloor(floor)) {
@@ -111,8 +116,7 @@ final class LargeKeyWriter {
 
   /** Returns whether the events of {@code key} are few enough to put them into the writer. */
   boolean tryMergeChunks(LargeKey key) {
-    // Well below the limits of a chunk, so that a key does not change its form with each write.
-    if (key.eventCount > ChunkReader.MAX_EVENT_COUNT / 2) {
+    if (key.eventCount > MAX_MERGED_EVENT_COUNT) {
       return false;
     }
     writer.begin();

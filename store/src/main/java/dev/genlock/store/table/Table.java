@@ -20,6 +20,11 @@ public interface Table {
 
   boolean contains(long hash, byte[] key, int keyOffset, int keyLength);
 
+  /** Returns false only if the key is absent. It reads no row and no index. */
+  default boolean mayContain(byte[] key, int keyOffset, int keyLength) {
+    return true;
+  }
+
   /**
    * Adds the next rows to {@code output}: at least one, if any is left, and then until their keys
    * and rows reach {@code maxBytes}. A scan visits every key that is present throughout exactly

@@ -163,7 +163,8 @@ public final class RowMerger {
       IndexedSource source = findSource(write, id);
       int tableId = source == null ? 0 : DataVersionRouter.getOwnTableId(write.kind, source, id);
       Table rows = source == null || TableIds.isArchive(tableId) ? null : state.findRows(tableId);
-      if (rows != null) {
+      if (rows != null
+          && rows.mayContain(next.getBuffer(), next.getKeyOffset(), next.getKeyLength())) {
         state.getPrefetcher().addKey(rows, next.computeEntityKeyHash());
       }
     }
