@@ -39,7 +39,5 @@ Each event's amount is one bit, so a sum names the events of a window. A promoti
 It fails at its first seed on the former code. It passes 100 seeds of 12 steps now, and CI runs 45. Its two failures since were its own: it declared that all producers write both generations, and then wrote one, or sent a change that one of them ignores.
 It has no corrections of values, which the gate does not compare, and no outages, which `PushActivityTest` covers.
 
-## Not done
-
-- A topic that is read from offset 0 closes the time after any earlier load, even if the topic was created since. The registry does not know the time of a topic's first record.
-- A single push within `max_lag` of a load makes the source current until the next load shows the skipped period.
+`EventCoverageOracleTest` does the same for watermarks, without a cluster. It keeps the hours whose events are saved, under five kinds of producer, three values of `max_lag`, and loads in any order.
+No missing hour may be covered, and once the holes are loaded the history must be complete and current. Its three failures after the fixes were its own: two about the rounding of times, and one that expected a topic to date the history by itself.

@@ -6,7 +6,8 @@
 
 **Cause.** `SourceManager.sealLoad` forgets a period that does not touch a fed generation's history. The late load closes the first gap, and the forgotten period becomes the next.
 
-**Open.** The fed generation must store such periods. `Baseline.detachedPeriods` holds only those before the history, so that needs new stored state. Reverting the earlier fix would let a load end the history that live models read.
-One load since the fed generation's watermark repairs it.
+**Fix.** `Baseline.laterPeriods` keeps up to 64 such periods, and each load adds those that the history then reaches. The warning names the period to load.
 
-**Test.** `EventSourceTest.lateLoadIntoAFeederAdvancesTheFedGenerationThroughLaterPeriods`, expected to fail. `loadSinceItsWatermarkMakesAFedGenerationCurrent` checks the repair.
+**Test.** `EventSourceTest.lateLoadIntoAFeederAdvancesTheFedGenerationThroughLaterPeriods`, and `EventCoverageOracleTest`.
+
+**Cost.** One new stored field.

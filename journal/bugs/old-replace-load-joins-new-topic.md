@@ -5,8 +5,10 @@
 **Symptom.** A source began seconds ago, with a topic or with pushes under `max_lag: never`. After a replace load that ended 9 days ago, a 7-day count was `PRESENT`, and the promotion passed.
 The test once saw the same with an old merge load before the first such push.
 
-**Cause.** `ProgressEditor.replaceSnapshot` starts the history at `--complete-since` without asking `EventCoverage.precedesHistory`. [The earlier fix](old-stated-period-joins-new-topic.md) covers only merge loads.
+**Cause.** An input that states no start left no gap after a load. [The earlier fix](old-stated-period-joins-new-topic.md) checked for that only while it sealed a merge load.
 
-**Open.** The load should stay a detached period, and warn. That also changes the watermark of a staged version, rollbacks without an archive, and every replace load of an older export beside a new stream. There was no time to run the end-to-end tests of those.
+**Fix.** The one of [new-topic-hides-time-after-load](new-topic-hides-time-after-load.md). Its gap is derived from the served baseline, so it also holds for staged versions and rollbacks. The load warns, and names the remedies.
 
-**Test.** `EventSourceTest.oldReplaceLoadDoesNotJoinAnInputWithoutAStart`, expected to fail.
+**Test.** `EventSourceTest.oldReplaceLoadDoesNotJoinAnInputWithoutAStart`, and `EventCoverageOracleTest`.
+
+**Cost.** See the other file.

@@ -6,8 +6,8 @@
 
 **Cause.** An input that states no start leaves no gap after a load.
 
-**Fix.** A load that ends more than a normal pause before the history's start stays a detached period, and warns. If the load precedes the topic's first read, the bug remains as `new-topic-hides-time-after-load`.
+**Fix.** At first, such a load stayed a detached period. [A gap before the stream's first record](new-topic-hides-time-after-load.md) has replaced that.
 
 **Test.** `EventSourceTest.oldPeriodJoinsAnInputWithoutAStartOnlyOnceTheTimeInBetweenIsLoaded`.
 
-**Cost.** An old export beside a topic that really reaches back to it needs `--complete-since` on the ingest node.
+**Cost.** None beyond that of the gap.

@@ -50,6 +50,7 @@ public final class WriterSession implements AutoCloseable {
   private @Nullable String lastRejection;
   private @Nullable String startCause;
   private @Nullable Instant completeSince;
+  private @Nullable Instant firstRecordTime;
   private byte @Nullable [] resumeState;
   private Map<String, LogTruncation> truncations = Map.of();
   private volatile boolean fenced;
@@ -118,6 +119,17 @@ public final class WriterSession implements AutoCloseable {
   /** Reports truncated partitions with the later checkpoints, which gives the source a gap. */
   public synchronized void setTruncations(Map<String, LogTruncation> truncationsByPartition) {
     truncations = Map.copyOf(truncationsByPartition);
+  }
+
+  /**
+   * Reports with the later checkpoints that the input had a record at {@code time}. An input that
+   * is complete since {@link #BEGINNING} continues a load of events only if that reaches the
+   * earliest such time, or the earliest watermark.
+   */
+  public synchronized void observeRecordTime(Instant time) {
+    if (firstRecordTime == null || time.isBefore(firstRecordTime)) {
+      firstRecordTime = time;
+    }
   }
 
   /** Saves {@code state} with the later checkpoints, atomically with their positions. */
@@ -236,7 +248,8 @@ public final class WriterSession implements AutoCloseable {
             completeSince,
             startCause,
             resumeState,
-            truncations);
+            truncations,
+            firstRecordTime);
     CompletableFuture<Void> checkpoint =
         CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
             .thenCompose(none -> client.callAdminAsync(request))

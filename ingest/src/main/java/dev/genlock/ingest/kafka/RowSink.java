@@ -66,6 +66,9 @@ interface RowSink {
   /** Returns the greatest position that each of {@code keys} has in those generations. */
   List<RowPosition> readPositions(List<byte[]> keys);
 
+  /** Reports with the next checkpoint that the topic had a record at {@code timestampMillis}. */
+  void observeRecordTime(long timestampMillis);
+
   /** Reports an invalid record with the next checkpoint. */
   void recordRejection(String reason);
 

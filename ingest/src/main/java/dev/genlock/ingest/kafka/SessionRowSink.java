@@ -139,6 +139,11 @@ final class SessionRowSink implements RowSink {
   }
 
   @Override
+  public void observeRecordTime(long timestampMillis) {
+    session.observeRecordTime(Instant.ofEpochMilli(timestampMillis));
+  }
+
+  @Override
   public void recordRejection(String reason) {
     session.recordRejected(reason);
   }

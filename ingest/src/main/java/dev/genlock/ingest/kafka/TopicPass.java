@@ -12,6 +12,7 @@ import dev.genlock.protocol.admin.LogTruncation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,10 @@ final class TopicPass {
   private final RejectedRecords rejectedRecords;
   private final BlockPipeline pipeline;
   private final RecordProcessor processor;
+
+  /** Only a partition's first timestamp dates the topic, because a later one may be a stray. */
+  private final BitSet datedPartitions = new BitSet();
+
   private Topic topic;
 
   /** Throws {@link GenlockException} if {@code tieOrder} cannot order {@code topic}. */
@@ -268,6 +273,10 @@ final class TopicPass {
       PartitionCursor cursor = cursors.get(record.partition());
       int leaderEpoch = record.leaderEpoch().orElse(RecordSource.UNKNOWN_EPOCH);
       if (record.offset() >= cursor.getNextOffset() && !cursor.isTruncated()) {
+        if (!datedPartitions.get(record.partition()) && record.timestamp() > 0) {
+          datedPartitions.set(record.partition());
+          context.sink().observeRecordTime(record.timestamp());
+        }
         skipTo(record.partition(), record.offset());
         processor.processRecord(prepared, cursor);
         cursor.advancePastRecord(record.offset(), leaderEpoch);

@@ -51,6 +51,8 @@ final class MemoryGeneration {
   /** If not null, the result of every checkpoint, which then saves nothing. */
   @Nullable CompletableFuture<Void> heldCheckpoint;
 
+  long firstRecordMillis = Long.MAX_VALUE;
+
   private final Random random;
   private final SourceRowEncoder encoder = new SourceRowEncoder(DEFINITION);
   private final Map<ByteBuffer, byte[]> rows = new HashMap<>();
@@ -243,6 +245,11 @@ final class MemoryGeneration {
             .map(key -> rows.get(ByteBuffer.wrap(key)))
             .map(row -> row == null ? RowPosition.ABSENT : RowPosition.read(row, 0, row.length))
             .toList();
+      }
+
+      @Override
+      public void observeRecordTime(long timestampMillis) {
+        firstRecordMillis = Math.min(firstRecordMillis, timestampMillis);
       }
 
       @Override

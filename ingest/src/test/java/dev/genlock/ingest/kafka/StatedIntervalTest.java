@@ -44,6 +44,18 @@ class StatedIntervalTest extends IngestFixture {
   }
 
   @Test
+  void firstRecordsOfThePartitionsDateTheTopic() {
+    topic.growTo(2);
+    topic.append(0, START_MILLIS - HOUR_MILLIS, "a", ROW);
+    topic.append(0, START_MILLIS - 9 * HOUR_MILLIS, "a", ROW);
+    topic.append(1, START_MILLIS - 2 * HOUR_MILLIS, "b", formatRow("b", START_MICROS, 1));
+
+    runNode();
+
+    assertThat(generation.firstRecordMillis).isEqualTo(START_MILLIS - 2 * HOUR_MILLIS);
+  }
+
+  @Test
   void removedRecordsAreUndatedDespiteAnOldFirstRecordUntilTheOperatorDatesThem() {
     sendRow("a", START_MICROS, 1);
     topic.append(0, START_MILLIS - 1000 * HOUR_MILLIS, "a", ROW);

@@ -682,6 +682,8 @@ public sealed interface AdminRequest<R> {
    * @param resumeState bytes that the writer's next session receives; null keeps the previous ones
    * @param truncations by partition, or null. No writer of such a partition can state an earlier
    *     start, because the lost records cannot be read again.
+   * @param firstRecordTime when the input already had a record, or null. An input that is complete
+   *     since the beginning continues only the loads of events that reach this time.
    */
   @SuppressWarnings("ArrayRecordComponent")
   record CheckpointWriter(
@@ -698,7 +700,8 @@ public sealed interface AdminRequest<R> {
       @Nullable Instant completeSince,
       @Nullable String startCause,
       byte @Nullable [] resumeState,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, LogTruncation> truncations)
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, LogTruncation> truncations,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant firstRecordTime)
       implements Change, SourceWrite {
     public CheckpointWriter(
         String source,
@@ -728,6 +731,7 @@ public sealed interface AdminRequest<R> {
           completeSince,
           startCause,
           resumeState,
+          null,
           null);
     }
 

@@ -150,7 +150,9 @@ final class ContinuityStep implements CatalogStep {
             maxLagMicros,
             getLong(deliveries, "pushMicros"),
             isWritten && inputs.values().stream().noneMatch(InputInterval::isStarted),
-            null));
+            null),
+        null,
+        null);
   }
 
   private static Baseline convertBaseline(JsonNode old) {

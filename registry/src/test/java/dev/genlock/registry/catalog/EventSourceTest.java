@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSourceTest extends DataVersionFixture {
   private static final String DEFINITIONS =
@@ -526,7 +525,6 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "new-topic-hides-time-after-load", withExceptions = AssertionError.class)
   void topicThatBeganLongAfterALoadLeavesTheTimeInBetweenIncomplete() {
     Instant start = getNow();
     loadEvents(start.minus(DAY.multipliedBy(7)), start.minus(DAY));
@@ -536,7 +534,103 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "push-hides-overdue-load", withExceptions = AssertionError.class)
+  void statedStartOfARestartedWriterClosesTheTimeAfterALoad() {
+    Instant start = getNow();
+    Instant since = start.minus(DAY.multipliedBy(7));
+    loadEvents(since, start.minus(DAY));
+    checkpoint("kafka", openWriter("kafka"), Instant.EPOCH, start);
+    String manifest = createManifest("busy@1:orders");
+    assertRefused(GENERATION_NOT_MAINTAINED, createPromotion("eta", manifest))
+        .contains("restart its writer with --complete-since TIME");
+
+    checkpoint("kafka", openWriter("kafka"), start.minus(DAY), start);
+    assertCompleteSince(since);
+    promote("eta", manifest);
+  }
+
+  @Test
+  void watermarkOfABacklogShowsThatItsInputReachesALoad() {
+    Instant asOf = getNow().minus(DAY);
+    loadEvents(asOf.minus(DAY), asOf);
+    long token = openWriter("job");
+    checkpoint("job", token, Instant.EPOCH, asOf.plus(MINUTE));
+    checkpoint("job", token, Instant.EPOCH, getNow());
+    assertCompleteSince(asOf.minus(DAY));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true", "60, false"})
+  void newTopicContinuesAClosedOneOnlyWithinMaxIdle(int pauseMinutes, boolean isContinued) {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    long token = openWriter("old");
+    checkpoint("old", token, Instant.EPOCH, getNow());
+    advanceTime(DAY);
+    checkpoint("old", token, Instant.EPOCH, getNow());
+    call(new AdminRequest.CloseWriter("stats", 1, "old", 0));
+    advanceTime(MINUTE.multipliedBy(pauseMinutes));
+
+    checkpoint("new", openWriter("new"), Instant.EPOCH, getNow());
+    assertCompleteSince(isContinued ? since : getNow());
+  }
+
+  @Test
+  void secondTopicNeedNotReachTheLoad() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    checkpoint("first", openWriter("first"), Instant.EPOCH, getNow());
+    advanceTime(DAY);
+    checkpoint("second", openWriter("second"), Instant.EPOCH, getNow());
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void stalledInputDoesNotDateTheHistoryOfALaterLoad() {
+    Instant start = getNow();
+    checkpoint("job", openWriter("job"), start.minus(DAY), start);
+    advanceTime(DAY);
+    loadEvents(getNow().minus(HOUR), getNow());
+    assertCompleteSince(getNow().minus(HOUR));
+  }
+
+  @Test
+  void repairsOfSuccessiveDaysAreNoStream() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
+    Instant since = getNow().minus(DAY);
+    for (int dayIndex = 0; dayIndex < 3; dayIndex++) {
+      Instant asOf = getNow().minus(HOUR);
+      loadEvents(since, asOf);
+      push(1);
+      advanceTime(DAY);
+      assertWatermark(asOf);
+      since = asOf;
+    }
+  }
+
+  @Test
+  void repairOfALoadedEventIsNoProgressEvenRightAfterTheLoad() {
+    Instant asOf = getNow();
+    loadEvents(asOf.minus(DAY), asOf);
+    push(1, asOf.minus(HOUR));
+    advanceTime(MINUTE);
+    assertWatermark(asOf);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamThatBeginsLateWithinMaxLagCountsOnceDeclaredOrAfterMaxIdle(boolean isDeclared) {
+    apply(
+        DEFINITIONS.replace(
+            "max_lag: 1m", "max_lag: 2d" + (isDeclared ? "\n    inputs: [push]" : "")));
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow().minus(HOUR));
+    pushFor(MINUTE.multipliedBy(isDeclared ? 5 : 20));
+
+    assertWatermark(getNow());
+    assertCompleteSince(since);
+  }
+
+  @Test
   void repairPushDoesNotAdvanceTheWatermarkOfALoadedSource() {
     apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
     Instant asOf = getNow().minus(DAY);
@@ -600,14 +694,13 @@ class EventSourceTest extends DataVersionFixture {
     Instant since = start.minus(DAY.multipliedBy(2));
 
     assertThat(loadEvents(since, start.minus(DAY)).warnings())
-        .anyMatch(text -> text.contains("completes no window"));
+        .anyMatch(text -> text.contains("gap from " + start.minus(DAY) + " to " + start));
     assertCompleteSince(start);
     loadEvents(start.minus(DAY), start.minus(MINUTE));
     assertCompleteSince(since);
   }
 
   @Test
-  @ExpectedToFail(value = "old-replace-load-joins-new-topic", withExceptions = AssertionError.class)
   void oldReplaceLoadDoesNotJoinAnInputWithoutAStart() {
     Instant start = getNow();
     checkpoint("kafka", openWriter("kafka"), Instant.EPOCH, start);
@@ -619,22 +712,10 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-load-leaves-fed-generation-stale",
-      withExceptions = AssertionError.class)
   void lateLoadIntoAFeederAdvancesTheFedGenerationThroughLaterPeriods() {
     loadFeederOutOfOrder();
     assertWatermark(getNow());
-  }
-
-  @Test
-  void loadSinceItsWatermarkMakesAFedGenerationCurrent() {
-    loadFeederOutOfOrder();
-    loadFeeder(Timestamps.toInstant(getWatermark().watermarkMicros()), getNow());
-
-    assertWatermark(getNow());
-    assertThat(getWatermark().completeSinceMicros())
-        .isEqualTo(Watermark.toCompleteSinceMicros(Watermark.BEGINNING));
+    assertThat(getWatermark().completeSinceMicros()).isEqualTo(Long.MIN_VALUE);
   }
 
   /** Loads the last three days into generation 2, the second one before the first. */

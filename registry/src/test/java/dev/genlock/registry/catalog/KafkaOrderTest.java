@@ -180,7 +180,8 @@ class KafkaOrderTest extends ContinuityFixture {
             BEGINNING,
             null,
             new byte[1],
-            truncations));
+            truncations,
+            null));
     return opened;
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     source
  * @param detachedPeriods the stated periods of an event source that end before its history starts,
  *     ascending. They count again once later loads have filled the time in between.
+ * @param laterPeriods those that loads of a feeding generation have stated after the end of its
+ *     history, ascending. They likewise count once the time in between is filled.
  */
 @Copyable
 public record Baseline(
@@ -25,15 +27,17 @@ public record Baseline(
     long newestEventMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeSinceMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> detachedPeriods)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> detachedPeriods,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> laterPeriods)
     implements BaselineBuilder.With {
-  /** Releases before 0.4.1 stored no {@code detachedPeriods}. */
+  /** Releases before 0.4.1 stored no {@code detachedPeriods} and {@code laterPeriods}. */
   public Baseline {
     detachedPeriods = detachedPeriods == null ? List.of() : List.copyOf(detachedPeriods);
+    laterPeriods = laterPeriods == null ? List.of() : List.copyOf(laterPeriods);
   }
 
   public Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
-    this(complete, snapshotMicros, newestEventMicros, null, false, List.of());
+    this(complete, snapshotMicros, newestEventMicros, null, false, List.of(), List.of());
   }
 
   Baseline withFixedStart(long sinceMicros) {
@@ -42,6 +46,12 @@ public record Baseline(
 
   Baseline withSnapshot(long dateMicros, @Nullable Long sinceMicros) {
     return new Baseline(
-        true, dateMicros, newestEventMicros, sinceMicros, hasFixedStart, detachedPeriods);
+        true,
+        dateMicros,
+        newestEventMicros,
+        sinceMicros,
+        hasFixedStart,
+        detachedPeriods,
+        laterPeriods);
   }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -176,11 +177,14 @@ public record Continuity(
       lags.add(
           createRefusal(
               RefusalReason.SNAPSHOT_OUTDATED,
-              "source %s is lagging (rule 3): it has no input, and its rows are as of %s, more than max_lag %s ago; start its producer, or %s with a current snapshot"
+              "source %s is lagging (rule 3): it has no input, and its rows are as of %s, more than max_lag %s ago; start its producer%s, or %s with a current snapshot"
                   .formatted(
                       getName(),
                       Timestamps.format(getBaselineMicros()),
                       formatMaxLag(),
+                      progress.pushRun() == null || progress.pushRun().isStream()
+                          ? ""
+                          : " (pushes count as repairs for their first max_idle, unless the source declares \"inputs: [push]\")",
                       formatLoad())));
     }
     inputs.stream()
@@ -230,8 +234,46 @@ public record Continuity(
                             completeMicros,
                             getGapEndMicros(input),
                             "input " + input.name() + ": " + input.interval().cause()))));
+    if (progress.streamStart() != null) {
+      addStreamStartViolation(violations, progress.streamStart(), completeMicros, staleMicros);
+    }
     violations.sort(Comparator.comparingLong(violation -> violation.gap().endMicros()));
     return violations;
+  }
+
+  /** Adds the time between the loaded events and the first record of an input without a start. */
+  private void addStreamStartViolation(
+      List<Violation> violations, StreamStart start, long completeMicros, long staleMicros) {
+    long startMicros = start.resolveMicros(getMaxIdleMicros());
+    long neededMicros =
+        Math.max(
+            completeMicros,
+            Objects.requireNonNullElse(progress.baseline().completeSinceMicros(), NONE));
+    if (startMicros <= Math.max(neededMicros + getMaxIdleMicros(), staleMicros)) {
+      return;
+    }
+    listInputs().stream()
+        .filter(input -> input.interval().isStarted() && input.interval().sinceMicros() <= 0)
+        .findFirst()
+        .ifPresent(
+            input -> {
+              String cause =
+                  "input %s: its first known record is over max_idle newer than the loaded events%s"
+                      .formatted(
+                          input.name(),
+                          input.isPush()
+                              ? ""
+                              : " (if it has every event since TIME, restart its writer with"
+                                  + " --complete-since TIME or complete_since)");
+              violations.add(
+                  new Violation(
+                      RefusalReason.INPUT_GAP, new Gap(completeMicros, startMicros, cause)));
+            });
+  }
+
+  /** Returns the {@code max_idle} of an event source. */
+  long getMaxIdleMicros() {
+    return TimeUnit.MICROSECONDS.convert(source.definition().requireEvents().maxIdle());
   }
 
   /** Returns when the writes of {@code input} began again. No earlier update is fresher. */

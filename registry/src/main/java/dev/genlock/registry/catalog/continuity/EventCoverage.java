@@ -7,17 +7,16 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.DataVersion;
-import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Derives from the statements of loads and inputs the period in which one grouping of an event
@@ -71,6 +70,12 @@ public record EventCoverage(Continuity continuity) {
     return Math.max(reachedMicros, continuity.getDeclaredCompleteUntilMicros());
   }
 
+  /** Returns whether a load that is complete since {@code sinceMicros} starts after the history. */
+  public boolean endsBefore(long sinceMicros) {
+    long untilMicros = getStatedUntilMicros(sinceMicros);
+    return getStatedSinceMicros() < untilMicros && untilMicros < sinceMicros;
+  }
+
   /**
    * Returns whether undeclared pushes say nothing about the time between two loads. Unlike repairs,
    * a stream resumes within {@code max_idle} of the first, and before the start of the second.
@@ -85,27 +90,8 @@ public record EventCoverage(Continuity continuity) {
         Math.max(
             Math.max(snapshotMicros, continuity.getDeclaredCompleteUntilMicros()),
             getStatedSinceMicros());
-    return resumedMicros >= loadSinceMicros || resumedMicros > completeMicros + getMaxIdleMicros();
-  }
-
-  /**
-   * Returns whether a load that ends at {@code untilMicros} stops short of the history. An input
-   * that states no start leaves no gap to show that.
-   */
-  public boolean precedesHistory(long untilMicros) {
-    SourceGeneration source = continuity.source();
-    long maxPauseMicros =
-        source.definition().maxLag() == null ? getMaxIdleMicros() : source.getMaxPushPauseMicros();
-    return getOriginMicros() != Long.MAX_VALUE
-        && untilMicros + maxPauseMicros < getOriginMicros()
-        && continuity.listInputs().stream()
-            .map(Continuity.Input::interval)
-            .anyMatch(interval -> interval.isStarted() && interval.sinceMicros() <= 0);
-  }
-
-  private long getMaxIdleMicros() {
-    return TimeUnit.MICROSECONDS.convert(
-        continuity.source().definition().requireEvents().maxIdle());
+    return resumedMicros >= loadSinceMicros
+        || resumedMicros > completeMicros + continuity.getMaxIdleMicros();
   }
 
   /** Returns where the history starts. A declaration waives gaps, and does not move it. */
@@ -122,15 +108,34 @@ public record EventCoverage(Continuity continuity) {
         || continuity.getLostUntilMicros() > progress.declaredCompleteUntilMicros()) {
       return originMicros;
     }
-    // An input that is complete from its first record does not say when its records began.
     long inputsMicros =
         continuity.listInputs().stream()
             .mapToLong(
-                input ->
-                    input.interval().sinceMicros() > 0 ? getStartMicros(input) : Long.MAX_VALUE)
+                input -> datesHistory(input, originMicros) ? getStartMicros(input) : Long.MAX_VALUE)
             .max()
             .orElse(Long.MAX_VALUE);
-    return Math.min(originMicros, inputsMicros);
+    return extendByDetachedPeriods(Math.min(originMicros, inputsMicros));
+  }
+
+  /** An input may have filled the time after a period that was loaded since the last loss. */
+  private long extendByDetachedPeriods(long originMicros) {
+    for (Interval period : continuity.progress().baseline().detachedPeriods().reversed()) {
+      if (period.endMicros() >= Math.max(originMicros, continuity.getLostUntilMicros())) {
+        originMicros = Math.min(originMicros, period.startMicros());
+      }
+    }
+    return originMicros;
+  }
+
+  /**
+   * Returns whether the history reaches back from {@code originMicros} to the start of {@code
+   * input}. An input that is complete from its first record states no start, and one that has not
+   * reached a load leaves the time before that load open.
+   */
+  private boolean datesHistory(Continuity.Input input, long originMicros) {
+    return input.interval().sinceMicros() > 0
+        && (continuity.progress().snapshotMicros() == NONE
+            || input.interval().untilMicros() + continuity.getMaxIdleMicros() >= originMicros);
   }
 
   /** The date of a merge load counts as a push, but states no start. */
@@ -149,7 +154,7 @@ public record EventCoverage(Continuity continuity) {
     if (progress.getBaselineMicros() == NONE) {
       return 0;
     }
-    long maxIdleMicros = getMaxIdleMicros();
+    long maxIdleMicros = continuity.getMaxIdleMicros();
     long reachedMicros =
         continuity.listInputs().stream()
             .mapToLong(

@@ -36,6 +36,8 @@ public final class ProgressEditor {
   private long directWriteMicros;
   private @Nullable Long firstRowMicros;
   private Pushes pushes;
+  private @Nullable StreamStart streamStart;
+  private @Nullable PushRun pushRun;
 
   public ProgressEditor(SourceGeneration source, SourceProgress progress, long nowMicros) {
     this.source = source;
@@ -53,6 +55,12 @@ public final class ProgressEditor {
     firstRowMicros = progress.firstRowMicros();
     inputs = new TreeMap<>(progress.inputs());
     pushes = progress.pushes();
+    streamStart = progress.streamStart();
+    pushRun = progress.pushRun();
+    if (streamStart == null && source.definition().isEventSource() && hasStartedInput()) {
+      // Merge loads and releases before 0.4.1 record no start, so the history dates their inputs.
+      streamStart = new StreamStart(createCoverage().getOriginMicros(), null);
+    }
   }
 
   public SourceProgress toProgress() {
@@ -69,7 +77,9 @@ public final class ProgressEditor {
         directWriteMicros,
         firstRowMicros,
         inputs,
-        pushes);
+        pushes,
+        streamStart,
+        pushRun);
   }
 
   public void markComplete() {
@@ -178,6 +188,35 @@ public final class ProgressEditor {
     }
   }
 
+  /**
+   * Records what a checkpoint with {@code interval} shows of the time at which its input began.
+   *
+   * @param firstRecordTime when the input already had a record, or null
+   */
+  public void observeInputStart(InputInterval interval, @Nullable Instant firstRecordTime) {
+    addStreamTimes(
+        nowMicros,
+        interval.sinceMicros(),
+        interval.untilMicros(),
+        firstRecordTime == null ? NONE : Timestamps.toMicros(firstRecordTime));
+  }
+
+  /** Records that an input was producing at those of {@code timesMicros} that are positive. */
+  private void addStreamTimes(long... timesMicros) {
+    for (long timeMicros : timesMicros) {
+      if (timeMicros > 0 && source.definition().isEventSource()) {
+        streamStart =
+            streamStart == null
+                ? new StreamStart(timeMicros, null)
+                : streamStart.addTime(timeMicros);
+      }
+    }
+  }
+
+  private boolean hasStartedInput() {
+    return createContinuity().listInputs().stream().anyMatch(input -> input.interval().isStarted());
+  }
+
   public void addCheckpoint(String input, InputInterval interval) {
     InputInterval known = inputs.get(input);
     if (known != null
@@ -197,7 +236,11 @@ public final class ProgressEditor {
   }
 
   private EventCoverage createCoverage() {
-    return new EventCoverage(new Continuity(source, toProgress(), List.of(), nowMicros));
+    return new EventCoverage(createContinuity());
+  }
+
+  private Continuity createContinuity() {
+    return new Continuity(source, toProgress(), List.of(), nowMicros);
   }
 
   /** Removes an input that has ended. The records that it lacked remain a loss. */
@@ -220,6 +263,10 @@ public final class ProgressEditor {
     if (interval != null && interval.sinceMicros() > (startsAtFirstWrite ? firstWriteMicros : 0)) {
       recordLoss(
           gapEndMicros, "input %s was closed with a gap: %s".formatted(name, interval.cause()));
+    }
+    if (streamStart != null && interval != null && interval.isStarted() && !hasStartedInput()) {
+      streamStart =
+          streamStart.closeInputs(interval.untilMicros(), createContinuity().getMaxIdleMicros());
     }
   }
 
@@ -244,6 +291,63 @@ public final class ProgressEditor {
 
   /** Beside a session, pushes are occasional repairs, unless the source declares them. */
   public void addPushes(List<Interval> periods) {
+    if (!source.definition().isEventSource()) {
+      addPushPeriods(periods);
+      return;
+    }
+    List<Interval> streamed = selectStreamedPeriods(periods);
+    if (streamed.isEmpty()) {
+      return;
+    }
+    addPushPeriods(streamed);
+    long startMicros = pushes.getResumedMicros(source.getMaxPushPauseMicros());
+    pushRun = new PushRun(startMicros, pushes.getLastMicros(), true);
+    if (createContinuity().hasPushInput()) {
+      addStreamTimes(
+          streamed.getFirst().startMicros(),
+          pushes.toInterval(source.getMaxPushPauseMicros()).sinceMicros());
+    }
+  }
+
+  /**
+   * Returns the pushes of events that count as progress. After a load, undeclared ones do so only
+   * once they have lasted for {@code max_idle}, or if they bring newer events and either continue
+   * the load within {@code max_idle} or leave a gap.
+   */
+  private List<Interval> selectStreamedPeriods(List<Interval> periods) {
+    Continuity continuity = createContinuity();
+    long maxIdleMicros = continuity.getMaxIdleMicros();
+    long lastMicros = pushes.getLastMicros();
+    long reachedMicros = Math.max(lastMicros, baseline.snapshotMicros());
+    // Releases before 0.4.1 stored no run.
+    PushRun known =
+        Objects.requireNonNullElse(
+            pushRun, new PushRun(lastMicros, lastMicros, lastMicros != NONE));
+    if (reachedMicros == NONE
+        || (known.isStream() && known.endMicros() + maxIdleMicros >= reachedMicros)) {
+      return periods;
+    }
+    PushRun run = known.addRepairs(periods, maxIdleMicros);
+    long coveredMicros =
+        Math.max(
+            Math.max(reachedMicros, declaredCompleteUntilMicros),
+            createCoverage().getStatedSinceMicros());
+    long pauseMicros = run.startMicros() - coveredMicros;
+    if (!continuity.isDeclared(SourceDefinition.PUSH_INPUT)
+        && run.endMicros() - run.startMicros() <= maxIdleMicros
+        && (baseline.newestEventMicros() <= reachedMicros
+            || (pauseMicros > maxIdleMicros && pauseMicros <= source.getMaxPushPauseMicros()))) {
+      pushRun = run;
+      return List.of();
+    }
+    if (inputs.isEmpty() && pauseMicros > maxIdleMicros) {
+      // The loads had taken over from any earlier stream.
+      streamStart = null;
+    }
+    return List.of(new Interval(run.startMicros(), run.endMicros()));
+  }
+
+  private void addPushPeriods(List<Interval> periods) {
     if (firstWriteMicros == NONE
         && firstRowMicros != null
         && !source.definition().isEventSource()) {
@@ -285,25 +389,19 @@ public final class ProgressEditor {
    * the period that it states.
    */
   public boolean addLoad(SealLoad load) {
-    Instant date = load.asOf() != null ? load.asOf() : load.newestEventTime();
-    long emptyDateMicros = firstWriteMicros == NONE ? nowMicros : NONE;
-    long dateMicros =
-        date == null ? emptyDateMicros : Math.min(Timestamps.toMicros(date), nowMicros);
+    long dateMicros = computeDateMicros(load);
     boolean isCurrent =
         dateMicros != NONE && nowMicros - dateMicros <= source.getMaxPushPauseMicros();
     if (load.completeSince() != null) {
-      // The served version has ignored the rows up to its as-of time.
-      long sinceMicros =
-          Math.max(
-              Watermark.toCompleteSinceMicros(load.completeSince()),
-              source.getServedVersion().asOfMicros());
-      addCompleteInterval(sinceMicros, dateMicros);
+      addCompleteInterval(computeSinceMicros(load.completeSince()), dateMicros);
+      addLaterPeriods(List.of());
     } else if (load.full() || !baseline.complete()) {
       setUnstatedSnapshot(Math.max(baseline.snapshotMicros(), dateMicros));
     } else if (source.definition().isEventSource()) {
       recordWriteTime(nowMicros);
       if (dateMicros > pushes.getLastMicros()) {
         addMergeLoad(dateMicros, isCurrent);
+        pushRun = Objects.requireNonNullElse(pushRun, new PushRun(NONE, NONE, false));
       }
     } else if (dateMicros > (load.asOf() == null ? pushes.getLastMicros() : NONE)) {
       if (load.asOf() != null || firstWriteMicros == NONE) {
@@ -315,6 +413,50 @@ public final class ProgressEditor {
       observeEventTime(Timestamps.toMicros(load.newestEventTime()));
     }
     return isCurrent;
+  }
+
+  /**
+   * Like {@link #addLoad}, for a load into a generation that feeds this one. A period that starts
+   * after the history must not end the history that live models read, so it waits for the time in
+   * between.
+   */
+  public void addFeederLoad(SealLoad load) {
+    if (load.completeSince() == null) {
+      addLoad(load);
+      return;
+    }
+    addLaterPeriods(
+        List.of(new Interval(computeSinceMicros(load.completeSince()), computeDateMicros(load))));
+    if (load.newestEventTime() != null) {
+      observeEventTime(Timestamps.toMicros(load.newestEventTime()));
+    }
+  }
+
+  /** Adds to the history those of {@code addedPeriods} and the waiting ones that it reaches. */
+  private void addLaterPeriods(List<Interval> addedPeriods) {
+    List<Interval> periods = removeLostPeriods(baseline.laterPeriods());
+    periods.addAll(addedPeriods);
+    List<Interval> waiting = new ArrayList<>();
+    for (Interval period : Interval.merge(periods, 0)) {
+      if (!createCoverage().endsBefore(period.startMicros())) {
+        addCompleteInterval(period.startMicros(), period.endMicros());
+      } else if (waiting.size() < MAX_DETACHED_PERIOD_COUNT) {
+        waiting.add(period);
+      }
+    }
+    baseline = baseline.withLaterPeriods(waiting);
+  }
+
+  private long computeDateMicros(SealLoad load) {
+    Instant date = load.asOf() != null ? load.asOf() : load.newestEventTime();
+    long emptyDateMicros = firstWriteMicros == NONE ? nowMicros : NONE;
+    return date == null ? emptyDateMicros : Math.min(Timestamps.toMicros(date), nowMicros);
+  }
+
+  /** The served version has ignored the merged rows up to its as-of time. */
+  private long computeSinceMicros(Instant completeSince) {
+    return Math.max(
+        Watermark.toCompleteSinceMicros(completeSince), source.getServedVersion().asOfMicros());
   }
 
   /** Records a snapshot that states no start, and so moves that of an event source no earlier. */
@@ -339,26 +481,33 @@ public final class ProgressEditor {
       return;
     }
     EventCoverage before = createCoverage();
-    if (before.precedesHistory(untilMicros)) {
-      setOrigin(before.getOriginMicros(), List.of(new Interval(sinceMicros, untilMicros)));
-      markComplete();
-      return;
-    }
     long knownMicros = before.getStatedSinceMicros();
     long reachedMicros = before.getStatedUntilMicros(sinceMicros);
+    List<Interval> periods = new ArrayList<>();
+    if (baseline.completeSinceMicros() != null
+        && baseline.completeSinceMicros() < baseline.snapshotMicros()) {
+      // The loaded period remains, even if an input's gap follows it.
+      periods =
+          removeLostPeriods(
+              List.of(new Interval(baseline.completeSinceMicros(), baseline.snapshotMicros())));
+    }
+    if (knownMicros <= reachedMicros) {
+      periods.add(new Interval(knownMicros, reachedMicros));
+    }
     setSnapshot(untilMicros, null);
-    setOrigin(
-        sinceMicros,
-        knownMicros <= reachedMicros
-            ? List.of(new Interval(knownMicros, reachedMicros))
-            : List.of());
+    setOrigin(sinceMicros, periods);
+  }
+
+  /** A loss may have removed the events of a period that was loaded before it. */
+  private List<Interval> removeLostPeriods(List<Interval> periods) {
+    List<Interval> kept = new ArrayList<>(periods);
+    kept.removeIf(period -> loss != null && period.endMicros() < loss.endMicros());
+    return kept;
   }
 
   /** Starts the history at {@code sinceMicros}, or with the stated periods that reach that time. */
   private void setOrigin(long sinceMicros, List<Interval> addedPeriods) {
-    List<Interval> periods = new ArrayList<>(baseline.detachedPeriods());
-    // A loss may have removed the events of a period that was loaded before it.
-    periods.removeIf(period -> loss != null && period.endMicros() < loss.endMicros());
+    List<Interval> periods = removeLostPeriods(baseline.detachedPeriods());
     periods.addAll(addedPeriods);
     periods.add(new Interval(sinceMicros, Long.MAX_VALUE));
     List<Interval> joined = Interval.merge(periods, 0);
@@ -385,6 +534,7 @@ public final class ProgressEditor {
             Math.min(baseline.newestEventMicros(), asOfMicros),
             null,
             source.definition().isEventSource(),
+            List.of(),
             List.of()));
     setSnapshot(
         asOfMicros,

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param directWriteMicros the last write of any kind that named this generation
  * @param firstRowMicros the first such write that the shards reported, or null
  * @param inputs those of the sessions that write to it or to a generation that feeds it
+ * @param streamStart null until an input of an event source has started
+ * @param pushRun null until an event source has had a push or a merge load that counts as one
  */
 public record SourceProgress(
     Baseline baseline,
@@ -42,7 +44,9 @@ public record SourceProgress(
     long directWriteMicros,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstRowMicros,
     SortedMap<String, InputInterval> inputs,
-    Pushes pushes) {
+    Pushes pushes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StreamStart streamStart,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PushRun pushRun) {
   public static final long NONE = Long.MIN_VALUE;
 
   /**
@@ -69,7 +73,9 @@ public record SourceProgress(
         NONE,
         null,
         new TreeMap<>(),
-        Pushes.EMPTY);
+        Pushes.EMPTY,
+        null,
+        null);
   }
 
   public boolean complete() {

@@ -105,12 +105,21 @@ public final class SourceManager {
     List<Boolean> results = new ArrayList<>();
     for (int fedId : editor.listFedIds(source)) {
       SourceGeneration fed = editor.getSource(fedId);
-      String hole = fed.number() == source.number() ? null : describeHole(editor, fed, request);
-      if (hole == null) {
+      if (fed.number() == source.number()) {
         editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
-      } else if (fedId == fed.getFirstGroupingId()) {
-        // A load of another generation must not end the history that live models read.
-        warnings.add(hole + ", so the load is no progress of that generation");
+        continue;
+      }
+      editor.editProgress(fedId, progress -> progress.addFeederLoad(request));
+      List<NodeStatus.Interval> laterPeriods = editor.getProgress(fedId).baseline().laterPeriods();
+      if (fedId == fed.getFirstGroupingId() && !laterPeriods.isEmpty()) {
+        long sinceMicros = laterPeriods.getFirst().startMicros();
+        long untilMicros = createCoverage(editor, fed).getStatedUntilMicros(sinceMicros);
+        warnings.add(
+            "%1$s is complete only until %2$s, so the later loads are no progress of that generation until the events in between are loaded with --complete-since %2$s --as-of %3$s"
+                .formatted(
+                    editor.getSourceName(fedId),
+                    Timestamps.format(untilMicros),
+                    Timestamps.format(sinceMicros)));
       }
     }
     editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
@@ -134,7 +143,7 @@ public final class SourceManager {
       return List.of();
     }
     String name = editor.getSourceName(source.id());
-    EventCoverage coverage = new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros));
+    EventCoverage coverage = createCoverage(editor, source);
     long sinceMicros = Watermark.toCompleteSinceMicros(load.completeSince());
     long knownMicros = coverage.getStatedSinceMicros();
     long untilMicros = coverage.getStatedUntilMicros(sinceMicros);
@@ -144,17 +153,12 @@ public final class SourceManager {
           "%s ignores merged events up to %s, the as-of time of its replace load; to start its history earlier, use --mode replace"
               .formatted(name, Timestamps.format(asOfMicros)));
     }
-    Instant end =
-        load.asOf() != null ? load.asOf() : Objects.requireNonNull(load.newestEventTime());
-    if (coverage.precedesHistory(Timestamps.toMicros(end))) {
-      return List.of(
-          "the load ends at %1$s, and %2$s is complete only since %3$s; it completes no window until the events in between are loaded with --complete-since %1$s --as-of %3$s"
-              .formatted(end, name, Timestamps.format(coverage.getOriginMicros())));
-    }
-    String problem = describeHole(editor, source, load);
-    if (problem == null) {
+    if (!coverage.endsBefore(sinceMicros)) {
       return List.of();
     }
+    String problem =
+        "%s is complete only until %s, and the load only since %s"
+            .formatted(name, Timestamps.format(untilMicros), Timestamps.format(sinceMicros));
     if (load.asOf() == null) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
@@ -166,22 +170,8 @@ public final class SourceManager {
             .formatted(problem, Timestamps.format(untilMicros), Timestamps.format(sinceMicros)));
   }
 
-  /** Describes the time between the history of {@code source} and {@code load}, or returns null. */
-  private static @Nullable String describeHole(
-      CatalogEditor editor, SourceGeneration source, AdminRequest.SealLoad load) {
-    if (load.completeSince() == null) {
-      return null;
-    }
-    EventCoverage coverage = new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros));
-    long sinceMicros = Watermark.toCompleteSinceMicros(load.completeSince());
-    long untilMicros = coverage.getStatedUntilMicros(sinceMicros);
-    return coverage.getStatedSinceMicros() >= untilMicros || sinceMicros <= untilMicros
-        ? null
-        : "%s is complete only until %s, and the load only since %s"
-            .formatted(
-                editor.getSourceName(source.id()),
-                Timestamps.format(untilMicros),
-                Timestamps.format(sinceMicros));
+  private static EventCoverage createCoverage(CatalogEditor editor, SourceGeneration source) {
+    return new EventCoverage(editor.getContinuity(source.id(), editor.nowMicros));
   }
 
   public static void declareComplete(CatalogEditor editor, AdminRequest.DeclareComplete request) {

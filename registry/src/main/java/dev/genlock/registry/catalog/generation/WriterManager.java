@@ -173,6 +173,9 @@ public final class WriterManager {
             .forEach(other -> recordIfAbandoned(editor, fedId, other));
       }
       if (writer.interval().isStarted()) {
+        editor.editProgress(
+            fedId,
+            progress -> progress.observeInputStart(writer.interval(), request.firstRecordTime()));
         addInterval(editor, fedId, writer);
       }
     }
