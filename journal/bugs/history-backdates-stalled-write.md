@@ -10,5 +10,5 @@
 
 **Test.** `ChangeTimeTest`.
 
-**What remains.** The log does not hold the time of a commit. If the history node cannot poll the primary during the stall, as when it is down too, the entry still gets its creation time (`unobserved-stall-backdates-write`).
+**What remained** was [a stall without a poll](unobserved-stall-backdates-write.md).
 Bounding a commit by the next entry's time would make every write to a quiet shard `INCOMPLETE`.

@@ -1,13 +1,17 @@
-# A stall that the history node does not see still backdates a write (open)
+# A stall that the history node did not see backdated a write
 
 **Found by** the fix of `history-backdates-stalled-write`, as its limit.
 
-**Symptom.** A write waits out the loss of two voters while the history node is down. Labels in that time get its value, which no read returned yet.
+**Symptom.** A write waited out the loss of two voters while the history node was down. Labels in that time got its value, which no read had returned yet.
 
-**Cause.** The log holds only the time at which an entry was created.
+**Cause.** The log held only the time at which an entry was created.
 
-**Attempt.** The primary noted in memory, at each tick, until when an entry was still undecided, and dated the commit by that. The test still failed: 6 s after the voters returned, the registry moved the primary, and its successor had no notes. The change was dropped.
+**Fix.** If a decision comes 250 ms or more after its entry's time, the next entry records that wait, in four bytes of the header that format 2 left at 0. If no entry follows within a tick, the primary appends an empty one. `ChangeReader` looks one entry ahead.
 
-**What would work.** Before it decides an entry that has stalled, the primary appends an empty entry with the present time, so both commit together, and `ChangeReader` looks one entry ahead. That changes the commit path and costs a round trip after each stall. It was not built.
+**Tried and rejected.** Notes in the primary's memory failed, because the registry moves the primary 6 s after the voters return. A timed entry before the decision would add a round to the stalled write itself, and to every write of a slow disk.
 
-**Test.** `ChangeTimeTest.stalledWriteIsDatedAtItsCommitWithoutAPoll`, expected to fail.
+**Test.** `ChangeTimeTest.stalledWriteIsDatedAtItsCommitWithoutAPoll`, from memory and from a successor's disk.
+
+**Cost.** One empty entry after a stall of an idle shard, and one more read from the disk for each page of a history node that is behind.
+
+**What remains.** [A change of the primary](failover-backdates-write.md) before the decision.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.serving.ClientReply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times that a primary reports to the history node. */
@@ -28,9 +30,31 @@ class ChangeTimeTest extends SourceClusterFixture {
     assertThat(changes.timeMicros()).isGreaterThan(nowMicros - 500_000);
   }
 
+  /** The commit is read from the primary's memory, or later from the disk of its successor. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000})
+  void stalledWriteIsDatedAtItsCommitWithoutAPoll(int pollDelayMillis) {
+    maxLogLength = Integer.MAX_VALUE / 2;
+    startCluster(3);
+    Roster roster = cluster.getImage().rosters().values().iterator().next();
+    long committedIndex = readChanges(roster, -1).lastIndex();
+    cluster.storeServers.stream()
+        .filter(store -> !store.getHost().getName().equals(roster.primary()))
+        .forEach(store -> store.crash(false, 20_000_000_000L));
+    var write = writeAllKeys();
+    runForMillis(10_000);
+    long stalledMicros = client.getClusterTimeMicros();
+    runUntil(write::isDone);
+    long acknowledgedMicros = client.getClusterTimeMicros();
+    runForMillis(pollDelayMillis);
+
+    assertThat(readChanges(roster, committedIndex).commits().getFirst().timeMicros())
+        .isBetween(stalledMicros, acknowledgedMicros);
+  }
+
   @Test
-  @ExpectedToFail(value = "unobserved-stall-backdates-write", withExceptions = AssertionError.class)
-  void stalledWriteIsDatedAtItsCommitWithoutAPoll() {
+  @ExpectedToFail(value = "failover-backdates-write", withExceptions = AssertionError.class)
+  void writeThatOutlastsItsPrimaryIsDatedAtItsCommit() {
     maxLogLength = Integer.MAX_VALUE / 2;
     startCluster(3);
     Roster roster = cluster.getImage().rosters().values().iterator().next();
@@ -41,9 +65,12 @@ class ChangeTimeTest extends SourceClusterFixture {
     writeAllKeys();
     runForMillis(10_000);
     long stalledMicros = client.getClusterTimeMicros();
+    cluster.storeServers.stream()
+        .filter(store -> store.getHost().getName().equals(roster.primary()))
+        .forEach(store -> store.crash(false, 1_000_000_000L));
     runForMillis(30_000);
 
     assertThat(readChanges(roster, committedIndex).commits().getFirst().timeMicros())
-        .isGreaterThan(stalledMicros - 500_000);
+        .isGreaterThan(stalledMicros);
   }
 }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a primary's committed entries to the history node. A checkpoint may remove them from the
@@ -87,9 +88,46 @@ public final class ChangeReader {
           if (entries.isEmpty() || version != log.getDiskVersion()) {
             reply.accept(restart);
           } else {
-            reply.accept(convertPage(request, entries));
+            readStall(
+                entries.getLast().getIndex(),
+                stallMillis ->
+                    reply.accept(
+                        stallMillis == null || version != log.getDiskVersion()
+                            ? restart
+                            : convertPage(request, entries, stallMillis)));
           }
         });
+  }
+
+  /** Yields the stall of a committed entry, or null if the log has lost its successor. */
+  private void readStall(long index, Consumer<@Nullable Integer> onRead) {
+    ShardLog log = replica.getLog();
+    if (index >= log.getCommitIndex()) {
+      onRead.accept(getLastStallMillis());
+    } else if (index >= log.getCommitIndex() - retained.size()) {
+      onRead.accept(
+          retained.stream()
+              .filter(entry -> entry.getIndex() > index)
+              .findFirst()
+              .orElseThrow()
+              .getPreviousStallMillis());
+    } else {
+      log.readEntries(
+          index + 1,
+          index + 1,
+          1,
+          next -> onRead.accept(next.isEmpty() ? null : next.getFirst().getPreviousStallMillis()));
+    }
+  }
+
+  /** Returns the stall of the last committed entry. */
+  private int getLastStallMillis() {
+    ShardLog log = replica.getLog();
+    if (log.getLastIndex() > log.getCommitIndex()) {
+      return log.getEntriesAfter(log.getCommitIndex()).getFirst().getPreviousStallMillis();
+    }
+    Primary primary = replica.getPrimary();
+    return primary == null ? 0 : primary.commitTracker.getStallMillis();
   }
 
   void recordEntry(LogEntry entry) {
@@ -125,17 +163,17 @@ public final class ChangeReader {
     long byteCount = 0;
     for (LogEntry entry : entries) {
       if (byteCount >= context.limits.catchUpBytes()) {
-        return convertPage(request, page);
+        return convertPage(request, page, entry.getPreviousStallMillis());
       }
       page.add(entry);
       byteCount += entry.getBytes().length;
     }
-    return describeEnd(true, listCommits(page), request.needsVersionIds());
+    return describeEnd(true, listCommits(page, getLastStallMillis()), request.needsVersionIds());
   }
 
   /** Converts entries, at least one, that others may follow. */
   private ClientReply.Changes convertPage(
-      ClientRequest.ReadChanges request, List<LogEntry> entries) {
+      ClientRequest.ReadChanges request, List<LogEntry> entries, int lastStallMillis) {
     return new ClientReply.Changes(
         context.session.getImage().epoch(),
         entries.getLast().getIndex(),
@@ -143,7 +181,7 @@ public final class ChangeReader {
         true,
         false,
         entries.getLast().getTimeMicros() + getDelayMicros(),
-        listCommits(entries),
+        listCommits(entries, lastStallMillis),
         Map.of());
   }
 
@@ -180,11 +218,16 @@ public final class ChangeReader {
         versionIds);
   }
 
-  private List<ClientReply.Commit> listCommits(List<LogEntry> entries) {
+  private List<ClientReply.Commit> listCommits(List<LogEntry> entries, int lastStallMillis) {
     List<ClientReply.Commit> commits = new ArrayList<>();
     RowBlockWriter rows = new RowBlockWriter();
     RowBlockWriter removedKeys = new RowBlockWriter();
-    for (LogEntry entry : entries) {
+    for (int index = 0; index < entries.size(); index++) {
+      LogEntry entry = entries.get(index);
+      int stallMillis =
+          index + 1 < entries.size()
+              ? entries.get(index + 1).getPreviousStallMillis()
+              : lastStallMillis;
       rows.clear();
       removedKeys.clear();
       for (RowBlockReader row = entry.readSourceRows(); row.next(); ) {
@@ -206,7 +249,7 @@ public final class ChangeReader {
       if (rows.size() > 0 || removedKeys.size() > 0 || !switchedIds.isEmpty()) {
         commits.add(
             new ClientReply.Commit(
-                entry.getTimeMicros() + getDelayMicros(),
+                entry.getTimeMicros() + Math.max(getDelayMicros(), 1000L * stallMillis),
                 rows.toByteArray(),
                 removedKeys.toByteArray(),
                 switchedIds));

@@ -44,6 +44,9 @@ final class CommitTracker {
   /** The primary needs one witness and a reader needs all, so two tolerate any single failure. */
   private static final int MAX_WITNESS_COUNT = 2;
 
+  /** A shorter wait is not recorded, because that can cost an entry. */
+  private static final long MIN_STALL_MILLIS = 250;
+
   /** The progress of the last entry. */
   enum Phase {
     IDLE,
@@ -77,6 +80,10 @@ final class CommitTracker {
   private long decidedIndex;
   private long decisionAgeTicks;
   private int stalledTicks;
+  private long lastEntryMicros;
+
+  /** How long the last entry waited for its decision. The next one records it for the history. */
+  private int stallMillis;
 
   CommitTracker(
       ShardReplica replica,
@@ -111,6 +118,10 @@ final class CommitTracker {
 
   long getDecidedIndex() {
     return decidedIndex;
+  }
+
+  int getStallMillis() {
+    return stallMillis;
   }
 
   /** Returns whether an entry of this term, and with it every earlier entry, has committed. */
@@ -174,6 +185,7 @@ final class CommitTracker {
       publisher.recordDecision();
     }
     planner.handleDecision();
+    measureStall();
     phase = Phase.AWAITING_CONFIRMATION;
     stalledTicks = 0;
     decidedIndex = log.getLastIndex();
@@ -216,6 +228,9 @@ final class CommitTracker {
 
   void tick(Set<String> suspects) {
     decisionAgeTicks++;
+    if (phase == Phase.IDLE && stallMillis > 0) {
+      appendEmptyEntry();
+    }
     if (phase == Phase.AWAITING_CONFIRMATION && isConfirmationLate()) {
       retryDecision();
     }
@@ -241,9 +256,19 @@ final class CommitTracker {
     planner.stopPostponing();
   }
 
+  private void measureStall() {
+    long waitedMillis = (context.session.getClusterTimeMicros() - lastEntryMicros) / 1000;
+    if (lastEntryMicros > 0 && waitedMillis >= MIN_STALL_MILLIS) {
+      stallMillis = Math.clamp(waitedMillis, 0, Integer.MAX_VALUE);
+    }
+  }
+
   private LogEntry appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
     long index = log.getLastIndex() + 1;
-    LogEntry entry = LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content);
+    LogEntry entry =
+        LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), stallMillis, content);
+    stallMillis = 0;
+    lastEntryMicros = content.timeMicros();
     phase = Phase.REPLICATING;
     joinTracker.recordEntry(entry.getBytes().length);
     log.append(entry);

@@ -17,15 +17,15 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * u8 format, u8 unused, i64 term, i64 index, i64 previousTerm, i64 commitIndex, i64 time,
- * i32 commandCount, i32 backfillBytes, i32 viewBytes, i32 sourceBytes,
+ * i32 commandCount, i32 backfillBytes, i32 previousStallMillis, i32 sourceBytes,
  * (u8 kind, i32 tableId, i32 sourceId, i64 value)*, backfill rows, view rows, source rows
  * </pre>
  *
  * Source rows are records that writes produce; an empty one removes its key. Backfill rows are
  * records that change only in derived columns that no read uses, so no read waits for them.
  *
- * <p>Only format 1 has view rows. They are skipped, and so are its backfill rows, which belong to
- * views too.
+ * <p>Only format 1 has view rows, and their length instead of {@code previousStallMillis}. They are
+ * skipped, and so are its backfill rows, which belong to views too.
  */
 public final class LogEntry {
   private static final byte FORMAT_VERSION = 2;
@@ -36,6 +36,7 @@ public final class LogEntry {
   private static final int TIME_OFFSET = 34;
   private static final int COMMAND_COUNT_OFFSET = 42;
   private static final int BACKFILL_BYTES_OFFSET = 46;
+  private static final int PREVIOUS_STALL_OFFSET = 50;
   private static final int SOURCE_BYTES_OFFSET = 54;
   private static final int HEADER_BYTES = 58;
   private static final int COMMAND_BYTES = 17;
@@ -72,6 +73,16 @@ public final class LogEntry {
 
   public static LogEntry create(
       long term, long index, long previousTerm, long commitIndex, Content content) {
+    return create(term, index, previousTerm, commitIndex, 0, content);
+  }
+
+  public static LogEntry create(
+      long term,
+      long index,
+      long previousTerm,
+      long commitIndex,
+      int previousStallMillis,
+      Content content) {
     byte[] bytes =
         new byte
             [HEADER_BYTES
@@ -81,7 +92,8 @@ public final class LogEntry {
     ByteBuffer output = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     output.put(FORMAT_VERSION).put((byte) 0).putLong(term).putLong(index).putLong(previousTerm);
     output.putLong(commitIndex).putLong(content.timeMicros).putInt(content.commands.size());
-    output.putInt(content.backfillRows.size()).putInt(0).putInt(content.sourceRows.size());
+    output.putInt(content.backfillRows.size()).putInt(previousStallMillis);
+    output.putInt(content.sourceRows.size());
     for (TableCommand command : content.commands) {
       output.put(command.kind().number).putInt(command.tableId());
       output.putInt(command.sourceId()).putLong(command.value());
@@ -126,6 +138,7 @@ public final class LogEntry {
         getIndex(),
         getPreviousTerm(),
         getCommitIndex(),
+        getPreviousStallMillis(),
         new Content(getTimeMicros(), commands, backfillRows, sourceRows));
   }
 
@@ -169,6 +182,11 @@ public final class LogEntry {
 
   public long getTimeMicros() {
     return LittleEndian.getLong(bytes, TIME_OFFSET);
+  }
+
+  /** Returns how long after its time the previous entry was decided, or 0 if that is not known. */
+  public int getPreviousStallMillis() {
+    return bytes[0] == 1 ? 0 : getInt(PREVIOUS_STALL_OFFSET);
   }
 
   public int getCommandCount() {
