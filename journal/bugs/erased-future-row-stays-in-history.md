@@ -1,13 +1,15 @@
-# An erased row that is dated in the future stays in the history
+# An erased row that was dated in the future stayed in the history
 
-**Open.** 0.4.0 has it too.
-
-**Found by** an independent test of erasures in the history.
+**Found by** an independent test of erasures in the history. 0.4.0 has it too.
 
 **Symptom.** A producer whose clock was ahead wrote a row. Its source was retired, and the key was erased before the row's time. The erasure was `PURGED`, but `training-set --history` still returned the row.
 
-**Cause.** `ErasureStatusQuery.findLatestRowMicros` dates an erasure only by the shards of live sources. `ErasureFilter.filterRows` compares only the row's own time with that date, although its commit came earlier.
+**Cause.** An erasure is dated after the rows that the shards hold, and the history compared only a row's own time with that date. It also has rows that no shard holds: those of retired sources, and of logs that a reshard or `shard recover` has replaced.
 
-**Suggested fix.** Also erase a row whose commit, or the end of whose scan, is not after the erasure. Imported erasures need the present rule. Not tried, for lack of time.
+**Fix.** `ErasureFilter` erases every row of a segment that had ended by the erasure's time, and nulls its key columns likewise. The index gives an upper bound of that end.
 
-**Test.** `FileMaintainerTest.purgeRemovesAnEarlierCommitWhoseRowIsDatedAfterTheErasure`, expected to fail.
+**Rejected.** Erasing each row that was committed by the erasure's time. That time can be 5 minutes ahead, and shards serve the later-dated rows that arrive meanwhile.
+
+**Test.** `FileMaintainerTest`: `purgeRemovesARowOfARetiredSource...`, `purgeRemovesAFutureRowOnlyIfItsStreamEnded...`, and `purgeKeepsAFutureRowThatAShardStillServes` for the other direction.
+
+**Limits.** The purge uses the streams that the node has seen end. One that starts after both a `shard recover` and the erasure may purge first; erase the key again then, as for a key that 0.4.0 left behind.

@@ -1,13 +1,15 @@
-# A history that 0.4.0 began still guesses expiries
-
-**Open.** The fix of [expired-input-trains-as-default](expired-input-trains-as-default.md) does not reach such a history.
+# A history that 0.4.0 began went on guessing expiries
 
 **Found by** an independent test of upgraded histories.
 
-**Symptom.** A row was served as `STALE` after the upgrade. Once the retention was shortened, training gave that label the request view's default. Without a change of the retention, labels just after an expiry are `INCOMPLETE`.
+**Symptom.** A row was served as `STALE` after the upgrade. Once the retention was shortened, training gave that label the request view's default. Without a change of the retention, labels just after an expiry were `INCOMPLETE`.
 
-**Cause.** `ShardFollower` resumes the open segments of 0.4.0, whose `hasRemovals` is false. For those, `KeyTimeline.resolveExpiry` estimates the removal from the newest retention.
+**Cause.** `ShardFollower` resumed the open segments of 0.4.0, which have no removals. For those, `KeyTimeline` estimated the removal from the newest retention.
 
-**Suggested fix.** At the first start, replace each such segment with a new, scanned one. Labels before the upgrade also need the earlier retention, or must be `INCOMPLETE`. Not tried, for lack of time.
+**Fix.** Such a segment ends with a scan as soon as its source can expire rows. The index keeps the longest retention that the node has seen, and the estimate for older labels uses that one.
 
-**Test.** `KeyTimelineTest.shortenedRetentionProvesNoEarlierAbsenceInASegmentWithoutRemovals`, expected to fail. It shows the wrong estimate, which `withoutRecordedRemovalsAnExpiredRowIsUnknownUntilItsScanIsOver` asserts for an unchanged retention, so a fix must tell the two apart. No test covers the resumed segment.
+**Test.** `HistoryScenario.resumeSegmentsWithoutRemovals`, `SourceCatalogTest.longestRetentionOutlastsShorterOnesAndRestarts`, and `KeyTimelineTest.shortenedRetentionProvesNoEarlierAbsence...`.
+
+**Cost.** One scan of each source that has a retention. `Source.maxRetentionMicros` is a new field of the index, and 0 if absent.
+
+**What remains** (`history-lacks-earlier-retention`). Nothing stored tells that a retention was shortened under 0.4.0, so no test can tell that case from an unchanged one. Refusing both would make every expired row of such a history `INCOMPLETE`, which for a source of sessions is most labels.

@@ -88,6 +88,7 @@ class HistoryEndToEndTest {
     String location = getLocation() + "-steps";
     try (TestCluster cluster = startCluster(location);
         HistoryScenario scenario = new HistoryScenario(cluster, SEED)) {
+      scenario.resumeSegmentsWithoutRemovals();
       int[] shardCount = {4};
       List<HistoryScenario.ThrowingRunnable> steps =
           List.of(

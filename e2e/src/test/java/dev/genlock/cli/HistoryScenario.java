@@ -12,6 +12,7 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.file.HistoryIndex;
+import dev.genlock.history.file.Segment;
 import dev.genlock.history.file.Tables;
 import dev.genlock.history.file.WatermarkSample;
 import dev.genlock.location.DataLocation;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -314,6 +316,40 @@ final class HistoryScenario implements AutoCloseable {
     cluster.getProcesses().startNode(HISTORY_NODE);
     allowsGaps = false;
     waitForHistory();
+  }
+
+  /** Restarts the node on the open segments of release 0.4.0, which record no removals. */
+  void resumeSegmentsWithoutRemovals() throws IOException {
+    stopHistoryNode();
+    HistoryDirectory history = openHistory();
+    HistoryDirectory.Version version = Objects.requireNonNull(history.findNewestVersion());
+    List<HistoryIndex.ShardStream> streams = version.index().streams();
+    for (HistoryIndex.ShardStream stream : streams) {
+      Objects.requireNonNullElse(stream.openSegments(), new HashMap<Integer, Segment>())
+          .replaceAll(
+              (_, open) ->
+                  new Segment(
+                      open.id(),
+                      open.streamId(),
+                      open.startMicros(),
+                      open.versionId(),
+                      open.scanEndMicros(),
+                      false));
+    }
+    assertThat(history.createIndex(version.number() + 1, version.index())).isTrue();
+    startHistoryNode();
+
+    HistoryIndex index = history.readNewestIndex();
+    HistoryIndex.Source expiring =
+        index.sources().stream()
+            .filter(source -> source.definition().name().equals("visits"))
+            .findAny()
+            .orElseThrow();
+    assertThat(index.streams())
+        .map(HistoryIndex.ShardStream::openSegments)
+        .filteredOn(segments -> segments != null && segments.containsKey(expiring.id()))
+        .isNotEmpty()
+        .allMatch(segments -> segments.get(expiring.id()).hasRemovals());
   }
 
   void reshardKeyspaces(int shardCount) throws Exception {

@@ -246,6 +246,12 @@ public final class ErasureIndex {
    */
   public @Nullable BitSet findErasedColumns(
       List<EntityDefinition> otherEntities, RowLayout layout, RowBlockReader row) {
+    return findErasedColumns(otherEntities, layout, row, Long.MAX_VALUE);
+  }
+
+  /** Treats an event that is dated after {@code maxMicros} as if it had that time. */
+  public @Nullable BitSet findErasedColumns(
+      List<EntityDefinition> otherEntities, RowLayout layout, RowBlockReader row, long maxMicros) {
     byte[] block = row.getBuffer();
     int offset = row.getRowOffset();
     if (otherEntities.isEmpty() || isEmpty() || RowHeader.isTombstone(block, offset)) {
@@ -262,7 +268,11 @@ public final class ErasureIndex {
                   RowHeader.getEventTimeMicros(block, offset),
                   () -> Objects.requireNonNull(layout.getValue(block, offset, column)));
       if (erasure != null
-          && coversTime(erasure, block, offset, getRowMicros(block, offset, row.getRowLength()))) {
+          && coversTime(
+              erasure,
+              block,
+              offset,
+              Math.min(maxMicros, getRowMicros(block, offset, row.getRowLength())))) {
         erasedColumns = erasedColumns == null ? new BitSet() : erasedColumns;
         erasedColumns.set(column);
       }

@@ -4,8 +4,10 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.record.Copyable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,8 @@ public record HistoryIndex(
    * @param readableSinceMicros as in {@code SourceGeneration}; 0 in release 0.4.0
    * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention;
    *     null if the retention was never lengthened
+   * @param maxRetentionMicros the longest earlier retention that the node has seen, or {@code
+   *     Long.MAX_VALUE} for none; 0 in release 0.4.0
    */
   @Copyable
   public record Source(
@@ -54,8 +58,17 @@ public record HistoryIndex(
       long startMicros,
       long endMicros,
       long readableSinceMicros,
-      @Nullable Long expiredBeforeMicros)
+      @Nullable Long expiredBeforeMicros,
+      long maxRetentionMicros)
       implements HistoryIndexSourceBuilder.With {
+    /** Returns the longest of the present and earlier retentions, or {@code Long.MAX_VALUE}. */
+    public long computeMaxRetentionMicros() {
+      Duration retention = definition.retention();
+      return retention == null
+          ? Long.MAX_VALUE
+          : Math.max(maxRetentionMicros, TimeUnit.MICROSECONDS.convert(retention));
+    }
+
     /** Returns the event time before which rows may have expired, or {@code Long.MIN_VALUE}. */
     public long computeExpiredBeforeMicros(long timeMicros) {
       long floorMicros = definition.computeRetentionFloorMicros(timeMicros);
@@ -138,6 +151,26 @@ public record HistoryIndex(
 
   public List<TableFile> listFiles(String table) {
     return tables.getOrDefault(table, List.of());
+  }
+
+  /**
+   * Returns a time by which a segment of {@code source} had ended, or {@code Long.MAX_VALUE} while
+   * it is open. A segment ends with its source, with its stream, or when the next one starts.
+   */
+  public long computeSegmentEndBound(Source source, int segmentId) {
+    long boundMicros = Long.MIN_VALUE;
+    for (ShardStream stream : streams) {
+      if (stream.keys.keyspaceId != source.keyspaceId) {
+        continue;
+      }
+      Segment segment = stream.openSegments == null ? null : stream.openSegments.get(source.id);
+      if (segment != null && segment.id() == segmentId) {
+        return source.endMicros;
+      }
+      boundMicros =
+          Math.max(boundMicros, segment == null ? stream.endMicros : segment.startMicros());
+    }
+    return Math.min(boundMicros, source.endMicros);
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.history.file.Block;
+import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.Tables;
 import dev.genlock.history.log.StoredRead;
@@ -35,21 +36,23 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
 
   /** Returns whether an erasure after {@code epoch} may concern the table. */
   synchronized boolean appliesToTable(List<Source> sources, String table, long epoch) {
-    SourceDefinition source = findSource(sources, table);
-    return source == null ? Tables.isLogTable(table) : erasures.hasErasuresAfter(source, epoch);
+    Source source = findSource(sources, table);
+    return source == null
+        ? Tables.isLogTable(table)
+        : erasures.hasErasuresAfter(source.definition(), epoch);
   }
 
   /** Returns the same instance of each block that does not change. */
   @Override
   public synchronized List<Block> filterBlocks(
-      List<Source> sources, String table, List<Block> blocks) {
-    if (erasures.isEmpty() || !appliesToTable(sources, table, 0)) {
+      HistoryIndex index, String table, List<Block> blocks) {
+    if (erasures.isEmpty() || !appliesToTable(index.sources(), table, 0)) {
       return blocks;
     }
-    SourceDefinition source = findSource(sources, table);
+    Source source = findSource(index.sources(), table);
     return source == null
         ? blocks.stream().map(this::filterRead).filter(Objects::nonNull).toList()
-        : filterRows(source, blocks);
+        : filterRows(index, source, blocks);
   }
 
   /**
@@ -92,15 +95,20 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
                     != null);
   }
 
-  private static @Nullable SourceDefinition findSource(List<Source> sources, String table) {
+  private static @Nullable Source findSource(List<Source> sources, String table) {
     return sources.stream()
         .filter(source -> Tables.getRowTable(source.id()).equals(table))
-        .map(Source::definition)
         .findFirst()
         .orElse(null);
   }
 
-  private List<Block> filterRows(SourceDefinition source, List<Block> blocks) {
+  /**
+   * An erasure is dated after the rows that the shards hold. The history also has those of retired
+   * sources and replaced logs, so it erases all rows of a segment that had ended by that time.
+   */
+  private List<Block> filterRows(HistoryIndex index, Source recorded, List<Block> blocks) {
+    SourceDefinition source = recorded.definition();
+    Map<Integer, Long> endMicrosBySegmentId = new HashMap<>();
     KeyCodec keyCodec = KeyCodec.of(source.entities());
     RowLayout layout = RowLayout.of(source);
     List<EntityDefinition> otherEntities =
@@ -109,6 +117,9 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
     RowBlockWriter rows = new RowBlockWriter();
     for (Block block : blocks) {
       byte[] bytes = block.bytes();
+      long endMicros =
+          endMicrosBySegmentId.computeIfAbsent(
+              Math.abs(block.tag()), id -> index.computeSegmentEndBound(recorded, id));
       rows.clear();
       for (RowBlockReader row = new RowBlockReader(bytes); row.next(); ) {
         if (row.getRowLength() == 0) {
@@ -117,12 +128,14 @@ final class ErasureFilter implements HistoryWriter.BlockFilter {
         }
         Erasure erasure = erasures.findErasure(source, keyCodec, row);
         byte[] replacement;
-        if (erasure != null
+        if (erasure != null && endMicros <= erasure.timeMicros()) {
+          replacement = null;
+        } else if (erasure != null
             && ErasureIndex.isErased(erasure, bytes, row.getRowOffset(), row.getRowLength())) {
           replacement =
               ErasureIndex.findPlaceholder(erasure, bytes, row.getRowOffset(), row.getRowLength());
         } else {
-          BitSet columns = erasures.findErasedColumns(otherEntities, layout, row);
+          BitSet columns = erasures.findErasedColumns(otherEntities, layout, row, endMicros);
           if (columns == null) {
             rows.append(row.getTableId(), row);
             continue;

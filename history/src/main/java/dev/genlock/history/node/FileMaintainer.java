@@ -5,7 +5,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.DamagedFileException;
 import dev.genlock.history.file.HistoryDirectory;
-import dev.genlock.history.file.HistoryIndex.Source;
+import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.TableFile;
 import dev.genlock.location.DataLocation;
 import java.io.IOException;
@@ -95,20 +95,20 @@ final class FileMaintainer {
       purgedFileIds.clear();
     }
     writer.flush();
-    List<Source> sources = writer.getPublishedIndex().sources();
+    HistoryIndex index = writer.getPublishedIndex();
     ErasureFilter filter =
         new ErasureFilter(
             erasures.stream().filter(erasure -> erasure.epoch() > purgedEpoch).toList());
     Set<String> unaffectedTables = new HashSet<>();
     FileJobs jobs = new FileJobs();
     for (Map.Entry<String, List<TableFile>> table : writer.listFiles().entrySet()) {
-      if (!filter.appliesToTable(sources, table.getKey(), purgedEpoch)) {
+      if (!filter.appliesToTable(index.sources(), table.getKey(), purgedEpoch)) {
         unaffectedTables.add(table.getKey());
         continue;
       }
       for (TableFile file : table.getValue()) {
         if (!file.isDropped() && !purgedFileIds.contains(file.id())) {
-          jobs.startJob(file.byteCount(), () -> purgeFile(filter, sources, table.getKey(), file));
+          jobs.startJob(file.byteCount(), () -> purgeFile(filter, index, table.getKey(), file));
         }
       }
     }
@@ -121,7 +121,7 @@ final class FileMaintainer {
   }
 
   /** Drops a file that is damaged or missing, because its rows cannot be told apart. */
-  private void purgeFile(ErasureFilter filter, List<Source> sources, String table, TableFile file)
+  private void purgeFile(ErasureFilter filter, HistoryIndex index, String table, TableFile file)
       throws IOException {
     List<Block> blocks = new ArrayList<>();
     try {
@@ -137,7 +137,7 @@ final class FileMaintainer {
       defects.remove(file);
       return;
     }
-    List<Block> kept = filter.filterBlocks(sources, table, blocks);
+    List<Block> kept = filter.filterBlocks(index, table, blocks);
     if (!kept.equals(blocks)) {
       writer.replaceFiles(table, List.of(file), directory.rewriteFile(table, file, kept));
     }

@@ -73,7 +73,7 @@ final class HistoryWriter {
 
   /** Removes erased data from the blocks of a table. */
   interface BlockFilter {
-    List<Block> filterBlocks(List<Source> sources, String table, List<Block> blocks);
+    List<Block> filterBlocks(HistoryIndex index, String table, List<Block> blocks);
   }
 
   /** Another node writes the history now. */
@@ -279,8 +279,7 @@ final class HistoryWriter {
 
   private void writeBlocks(HistoryIndex state) throws IOException {
     Map<String, Future<TableFile>> writes = new HashMap<>();
-    unwrittenBlocks.replaceAll(
-        (table, blocks) -> filter.filterBlocks(state.sources(), table, blocks));
+    unwrittenBlocks.replaceAll((table, blocks) -> filter.filterBlocks(state, table, blocks));
     unwrittenBlocks.values().removeIf(List::isEmpty);
     if (!unwrittenBlocks.isEmpty()) {
       checkNotFenced();

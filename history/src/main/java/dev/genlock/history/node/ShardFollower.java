@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Records the changes to one shard's served rows. Where the log does not give a table's rows, it
  * starts a {@link Segment} and scans the table: at the start of a stream, after the switch of a
- * data version, and after the loss of a file. A scan counts once the log has been read beyond its
- * end, and shows no other switch. Not thread-safe.
+ * data version, after the loss of a file, and after a segment without removals. A scan counts once
+ * the log has been read beyond its end, and shows no other switch. Not thread-safe.
  */
 final class ShardFollower {
   private static final Logger LOG = LoggerFactory.getLogger(ShardFollower.class);
@@ -131,7 +131,8 @@ final class ShardFollower {
         if (source.keyspaceId() == keys.keyspaceId() && source.endMicros() == Long.MAX_VALUE) {
           Segment segment = getOrStartSegment(current, source, timeMicros);
           long lostUntilMicros = writer.getLostUntilMicros(source.id());
-          if (segment.startMicros() <= lostUntilMicros && lostUntilMicros < timeMicros) {
+          if ((segment.startMicros() <= lostUntilMicros && lostUntilMicros < timeMicros)
+              || lacksRemovals(segment, source)) {
             startUnscannedSegment(current, source.id(), timeMicros);
           } else {
             finishScan(source.id(), segment, changes, timeMicros);
@@ -158,6 +159,13 @@ final class ShardFollower {
     changedStreams.add(stream);
     writer.append(blocks, changedStreams);
     blocks.clear();
+  }
+
+  /** The rows of such a segment include those that expired unrecorded, which only a scan shows. */
+  private static boolean lacksRemovals(Segment segment, Source source) {
+    return !segment.hasRemovals()
+        && !source.definition().isEventSource()
+        && source.computeExpiredBeforeMicros(segment.startMicros()) != Long.MIN_VALUE;
   }
 
   private ShardStream startStream(ClientReply.Changes changes) {

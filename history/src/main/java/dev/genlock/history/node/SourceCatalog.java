@@ -118,7 +118,8 @@ final class SourceCatalog {
               known == null ? timeMicros : known.startMicros(),
               Long.MAX_VALUE,
               source.readableSinceMicros(),
-              source.expiredBeforeMicros()));
+              source.expiredBeforeMicros(),
+              known == null ? 0 : known.computeMaxRetentionMicros()));
     }
     sources = updated;
   }

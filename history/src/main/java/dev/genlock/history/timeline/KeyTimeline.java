@@ -166,7 +166,7 @@ public final class KeyTimeline {
       return row;
     }
     if (!rows.span.segment().hasRemovals()) {
-      return RemovalSchedule.isRemoved(query.source().definition(), expiryMicros, timeMicros)
+      return RemovalSchedule.isRemovedUnderEachRetention(query.source(), expiryMicros, timeMicros)
           ? null
           : UNKNOWN_ROW;
     }

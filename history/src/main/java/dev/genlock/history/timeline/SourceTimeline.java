@@ -1,7 +1,5 @@
 package dev.genlock.history.timeline;
 
-import static dev.genlock.core.error.GenlockException.limitExceeded;
-
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.EventKey;
 import dev.genlock.core.row.KeyHash;
@@ -54,14 +52,14 @@ public final class SourceTimeline {
   private long minMicros = Long.MAX_VALUE;
   private long maxMicros = Long.MIN_VALUE;
   private long rowCount;
-  private long heapBytes;
 
   /**
    * @param lookbackMicros an age at which no event has an effect, or {@code Long.MAX_VALUE}
    * @param marginMicros how far from the time of a lookup its key is asked too
-   * @param maxHeapBytes for the lookups and their rows together
+   * @param heapBudget for the lookups and their rows together
    */
-  public record Query(Source source, long lookbackMicros, long marginMicros, long maxHeapBytes) {
+  public record Query(
+      Source source, long lookbackMicros, long marginMicros, HeapBudget heapBudget) {
     boolean hasEvents() {
       return source.definition().isEventSource();
     }
@@ -180,12 +178,7 @@ public final class SourceTimeline {
   }
 
   private void addHeapBytes(long byteCount) {
-    heapBytes += byteCount;
-    if (heapBytes > query.maxHeapBytes) {
-      throw limitExceeded(
-          "the needed keys and rows of %s exceed their %d MiB of the heap; use a shorter period, or set GENLOCK_JAVA_OPTS=-Xmx<size>"
-              .formatted(query.source.getName(), query.maxHeapBytes >> 20));
-    }
+    query.heapBudget.addBytes(query.source, byteCount);
   }
 
   private void readWatermarks() throws IOException {

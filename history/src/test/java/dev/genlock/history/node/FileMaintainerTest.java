@@ -23,6 +23,7 @@ import dev.genlock.history.file.HistoryIndex.ShardStream;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.Segment;
 import dev.genlock.history.file.Tables;
+import dev.genlock.history.timeline.HeapBudget;
 import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.history.timeline.SourceTimeline;
 import dev.genlock.location.DataLocation;
@@ -38,8 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each commit has a file of its own, and a row is named by its commit time. */
 class FileMaintainerTest {
@@ -47,6 +48,7 @@ class FileMaintainerTest {
   private static final long ABSENT = 0;
   private static final long ERASED_KEY = 4711;
   private static final long ERASURE_MICROS = 500;
+  private static final KeyRange KEYS = new KeyRange(1, 1, 1, List.of(0), 0);
   private static final String ROWS = Tables.getRowTable(1);
   private static final SourceDefinition DEFINITION =
       new SourceDefinition(
@@ -60,7 +62,8 @@ class FileMaintainerTest {
               null,
               null)
           .withRetention(Duration.ofSeconds(1));
-  private static final Source SOURCE = new Source(1, 1, 1, DEFINITION, 0, Long.MAX_VALUE, 0, null);
+  private static final Source SOURCE =
+      new Source(1, 1, 1, DEFINITION, 0, Long.MAX_VALUE, 0, null, 0);
 
   @TempDir Path path;
   private HistoryWriter writer;
@@ -71,11 +74,10 @@ class FileMaintainerTest {
     writer = HistoryWriter.open(new HistoryDirectory(DataLocation.of(path)), "cluster", 0);
     maintainer = new FileMaintainer(writer);
     writer.updateSources(List.of(SOURCE), 0, 1, 1, List.of());
+    Segment segment = new Segment(2, 1, 0, 1, 0);
     writer.append(
-        Map.of(Tables.getSegmentTable(1), List.of(new Segment(2, 1, 0, 1, 0).toBlock())),
-        List.of(
-            new ShardStream(
-                1, new KeyRange(1, 1, 1, List.of(0), 0), 0, 60_000_000, 0, 0, Map.of())));
+        Map.of(Tables.getSegmentTable(1), List.of(segment.toBlock())),
+        List.of(new ShardStream(1, KEYS, 0, 60_000_000, 0, 0, Map.of(1, segment))));
   }
 
   @ParameterizedTest
@@ -190,19 +192,39 @@ class FileMaintainerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "erased-future-row-stays-in-history",
-      withExceptions = AssertionError.class)
-  void purgeRemovesAnEarlierCommitWhoseRowIsDatedAfterTheErasure() throws Exception {
-    RowWriter row = new RowWriter(RowLayout.of(DEFINITION));
-    row.begin(ERASURE_MICROS + 100, ERASURE_MICROS + 100);
-    row.setMissing(0, FeatureStatus.NULL);
-    int length = row.finish();
-    commitBytes(ERASED_KEY, 10, Arrays.copyOf(row.getBuffer(), length));
+  void purgeRemovesARowOfARetiredSourceThatIsDatedAfterTheErasure() throws Exception {
+    commitFutureRow();
+    writer.updateSources(List.of(SOURCE.withEndMicros(100)), 0, 1, 1, List.of());
 
     eraseKey();
 
     assertThat(findRows(ERASED_KEY, 20)).containsExactly(ABSENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true", "501, false"})
+  void purgeRemovesAFutureRowOnlyIfItsStreamEndedBeforeTheErasure(long endMicros, boolean isErased)
+      throws Exception {
+    commitFutureRow();
+    writer.append(Map.of(), List.of(new ShardStream(1, KEYS, 0, endMicros, 0, 0, null)));
+
+    eraseKey();
+
+    assertThat(findRows(ERASED_KEY, 20)).containsExactly(isErased ? ABSENT : ERASURE_MICROS + 100);
+  }
+
+  /** An erasure can be dated minutes ahead, and shards accept later rows meanwhile. */
+  @Test
+  void purgeKeepsAFutureRowThatAShardStillServes() throws Exception {
+    commitFutureRow();
+
+    eraseKey();
+
+    assertThat(findRows(ERASED_KEY, 20)).containsExactly(ERASURE_MICROS + 100);
+  }
+
+  private void commitFutureRow() throws IOException {
+    commitBytes(ERASED_KEY, 10, createRow(ERASURE_MICROS + 100));
   }
 
   private void eraseKey() throws IOException, InterruptedException {
@@ -217,11 +239,15 @@ class FileMaintainerTest {
   }
 
   private Path commitRow(long id, long micros) throws IOException {
+    return commitBytes(id, micros, createRow(micros));
+  }
+
+  private static byte[] createRow(long micros) {
     RowWriter row = new RowWriter(RowLayout.of(DEFINITION));
     row.begin(micros, micros);
     row.setMissing(0, FeatureStatus.NULL);
     int length = row.finish();
-    return commitBytes(id, micros, Arrays.copyOf(row.getBuffer(), length));
+    return Arrays.copyOf(row.getBuffer(), length);
   }
 
   private Path commitBytes(long id, long micros, byte[] row) throws IOException {
@@ -250,7 +276,7 @@ class FileMaintainerTest {
         new SourceTimeline(
             writer.directory,
             writer.directory.readNewestIndex(),
-            new SourceTimeline.Query(SOURCE, Long.MAX_VALUE, 0, Long.MAX_VALUE));
+            new SourceTimeline.Query(SOURCE, Long.MAX_VALUE, 0, new HeapBudget(Long.MAX_VALUE)));
     KeyTimeline key = timeline.addLookup(KeyCodec.encodeInt64(id), times[0]);
     Arrays.stream(times).forEach(time -> timeline.addLookup(KeyCodec.encodeInt64(id), time));
     timeline.readRows();

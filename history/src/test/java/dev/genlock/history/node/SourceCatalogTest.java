@@ -14,8 +14,10 @@ import dev.genlock.location.DataLocation;
 import dev.genlock.protocol.serving.ClientReply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +43,28 @@ class SourceCatalogTest {
 
   @Test
   void sourceIsReadableFromTheSealOfItsInitialLoad() throws IOException {
+    SourceGeneration source = createSource(null);
+
+    applyLayout(List.of(), List.of(source.withReadableSinceMicros(SourceGeneration.NOT_READABLE)));
+    assertThat(openDirectory().readNewestIndex().sources().getFirst().wasReadable(500)).isFalse();
+
+    applyLayout(List.of(), List.of(source.withReadableSinceMicros(500)));
+    assertThat(List.of(499L, 500L))
+        .filteredOn(openDirectory().readNewestIndex().sources().getFirst()::wasReadable)
+        .containsExactly(500L);
+  }
+
+  @Test
+  void longestRetentionOutlastsShorterOnesAndRestarts() throws IOException {
+    for (int seconds : List.of(5, 30, 7, 7)) {
+      applyLayout(List.of(), List.of(createSource(Duration.ofSeconds(seconds))));
+    }
+
+    assertThat(openDirectory().readNewestIndex().sources().getFirst().computeMaxRetentionMicros())
+        .isEqualTo(30_000_000);
+  }
+
+  private static SourceGeneration createSource(@Nullable Duration retention) {
     SourceDefinition definition =
         new SourceDefinition(
             "stats",
@@ -52,15 +76,8 @@ class SourceCatalogTest {
             null,
             null,
             null);
-    SourceGeneration source = new SourceGeneration(1, 1, "", definition, 1, List.of(), Map.of());
-
-    applyLayout(List.of(), List.of(source.withReadableSinceMicros(SourceGeneration.NOT_READABLE)));
-    assertThat(openDirectory().readNewestIndex().sources().getFirst().wasReadable(500)).isFalse();
-
-    applyLayout(List.of(), List.of(source.withReadableSinceMicros(500)));
-    assertThat(List.of(499L, 500L))
-        .filteredOn(openDirectory().readNewestIndex().sources().getFirst()::wasReadable)
-        .containsExactly(500L);
+    return new SourceGeneration(
+        1, 1, "", definition.withRetention(retention), 1, List.of(), Map.of());
   }
 
   /** Starts a node, which sees one layout and publishes its index. */

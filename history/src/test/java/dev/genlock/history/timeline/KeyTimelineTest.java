@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Rows are named by their event times. The first span covers 100 to 199, and the second 300 to 399,
@@ -144,22 +143,15 @@ class KeyTimelineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "upgraded-history-guesses-expiries",
-      withExceptions = AssertionError.class)
   void shortenedRetentionProvesNoEarlierAbsenceInASegmentWithoutRemovals() {
     Segment segment = new Segment(2, 2, 300, 1, 300, false);
     Block commit = createBlock(2, 305, createRow(-60_000_000));
+    HistoryIndex.Source shortened = createSource(SOURCE.withRetention(Duration.ofSeconds(1)));
 
-    assertThat(List.of(Duration.ofDays(1), Duration.ofSeconds(1)))
-        .allSatisfy(
-            retention ->
-                assertThat(
-                        createTimeline(
-                                createSource(SOURCE.withRetention(retention)), segment, 0, commit)
-                            .findRow(310))
-                    .as("row under a newest retention of %s", retention)
-                    .isNotNull());
+    assertThat(List.of(86_400_000_000L, Long.MAX_VALUE))
+        .map(shortened::withMaxRetentionMicros)
+        .map(source -> createTimeline(source, segment, 0, commit).findRow(310))
+        .allMatch(KeyTimeline::isUnknownRow);
   }
 
   @Test
@@ -200,7 +192,7 @@ class KeyTimelineTest {
   }
 
   static HistoryIndex.Source createSource(SourceDefinition definition) {
-    return new HistoryIndex.Source(1, 1, 1, definition, 0, Long.MAX_VALUE, 0, null);
+    return new HistoryIndex.Source(1, 1, 1, definition, 0, Long.MAX_VALUE, 0, null, 0);
   }
 
   private static KeyTimeline createTimeline(
@@ -210,7 +202,7 @@ class KeyTimelineTest {
       Block... blocks) {
     KeyTimeline timeline =
         new KeyTimeline(
-            new SourceTimeline.Query(source, Long.MAX_VALUE, 0, Long.MAX_VALUE),
+            new SourceTimeline.Query(source, Long.MAX_VALUE, 0, new HeapBudget(Long.MAX_VALUE)),
             List.of(
                 new Span(new Segment(1, 1, 100, 1, 100), 199, 0),
                 new Span(secondSegment, 399, secondRecoveryEpoch)));

@@ -19,21 +19,31 @@ import org.junit.jupiter.api.io.TempDir;
 class SourceTimelineTest {
   private static final Source SOURCE = KeyTimelineTest.createSource(KeyTimelineTest.SOURCE);
 
+  @TempDir Path path;
+
   @Test
-  void lookupsOfAbsentKeysCountAgainstTheHeapLimit(@TempDir Path path) throws IOException {
+  void lookupsOfAbsentKeysCountAgainstTheHeapLimit() {
+    assertThatThrownBy(() -> addLookups(new HeapBudget(1 << 20), 10_000))
+        .hasMessageContaining("stats@1 exceed their 1 MiB of the heap");
+  }
+
+  @Test
+  void timelinesOfOneBudgetShareItsLimit() throws IOException {
+    HeapBudget budget = new HeapBudget(1 << 20);
+    addLookups(budget, 2000);
+
+    assertThatThrownBy(() -> addLookups(budget, 2000)).hasMessageContaining("exceed their 1 MiB");
+  }
+
+  private void addLookups(HeapBudget budget, int keyCount) throws IOException {
     HistoryIndex index =
         new HistoryIndex("", "", 0, 0, 0, 0, 0, List.of(SOURCE), List.of(), Map.of(), 0, Map.of());
     SourceTimeline timeline =
         new SourceTimeline(
             new HistoryDirectory(DataLocation.of(path)),
             index,
-            new SourceTimeline.Query(SOURCE, 0, 0, 1 << 20));
-
-    assertThatThrownBy(
-            () ->
-                LongStream.range(0, 10_000)
-                    .forEach(key -> timeline.addLookup(KeyCodec.encodeInt64(key), 0)))
-        .hasMessageContaining("stats@1 exceed their 1 MiB of the heap");
+            new SourceTimeline.Query(SOURCE, 0, 0, budget));
+    LongStream.range(0, keyCount).forEach(key -> timeline.addLookup(KeyCodec.encodeInt64(key), 0));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.timeline.EqualSources;
+import dev.genlock.history.timeline.HeapBudget;
 import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.history.timeline.RowVersion;
 import dev.genlock.history.timeline.SourceTimeline;
@@ -67,7 +68,7 @@ final class RecordedJoin {
           "the history in %s has no source with the definition of %s; give its files as --source"
               .formatted(directory, use.name()));
     }
-    long maxHeapBytes = Runtime.getRuntime().maxMemory() / 2;
+    HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
     timelines = new SourceTimeline[lookupCount];
     keys = new KeyTimeline[lookupCount];
     for (int lookup = 0; lookup < lookupCount; lookup++) {
@@ -79,7 +80,7 @@ final class RecordedJoin {
             new SourceTimeline(
                 directory,
                 index,
-                new SourceTimeline.Query(recorded, lookbackMicros, 0, maxHeapBytes));
+                new SourceTimeline.Query(recorded, lookbackMicros, 0, heapBudget));
         timelinesBySource.put(recorded, timeline);
       }
       timelines[lookup] = timeline;

@@ -22,6 +22,7 @@ import dev.genlock.history.log.FeatureLog;
 import dev.genlock.history.log.ServedRead;
 import dev.genlock.history.log.ServedView;
 import dev.genlock.history.timeline.EqualSources;
+import dev.genlock.history.timeline.HeapBudget;
 import dev.genlock.history.timeline.KeyTimeline;
 import dev.genlock.history.timeline.RowVersion;
 import dev.genlock.history.timeline.SourceTimeline;
@@ -236,7 +237,8 @@ public final class SkewCheck {
         new SourceTimeline(
             directory,
             index,
-            new SourceTimeline.Query(source, lookbackMicros, marginMicros, MAX_TIMELINE_BYTES));
+            new SourceTimeline.Query(
+                source, lookbackMicros, marginMicros, new HeapBudget(MAX_TIMELINE_BYTES)));
     Map<KeyTimeline, List<Item>> itemsByKey =
         items.stream()
             .collect(
