@@ -143,19 +143,36 @@ class RepeatedWriteTest {
       SourceWriter writer = client.openWriter("forged", 1, null);
       writer.write(List.of(createRow(7, 5, 2)));
       List<Map<String, Object>> rows = List.of(createRow(7, 0, 1));
-      // The checksum, the epoch, the number, the created time and the order time.
-      ByteBuffer token = ByteBuffer.allocate(Integer.BYTES + 4 * Long.BYTES).putInt(0);
-      token.putLong(1).putLong(1).putLong(0).putLong(TIME.plusSeconds(5).toEpochMilli() * 1000);
-      CRC32C checksum = new CRC32C();
-      checksum.update(token.array(), Integer.BYTES, 4 * Long.BYTES);
-      checksum.update(writer.encodeRows(rows, 0));
-      token.putInt(0, (int) checksum.getValue());
-      String text = Base64.getUrlEncoder().encodeToString(token.array());
 
-      var _ = catchThrowable(() -> writer.writeCorrection(rows, CorrectionToken.parse(text)));
+      var _ = catchThrowable(() -> writer.writeCorrection(rows, forgeToken(writer, rows, 1)));
 
       assertThat(readValue("forged")).isEqualTo(countCorrections("forged") == 0 ? 2 : 1);
     }
+  }
+
+  @Test
+  void tokenThatNoLaterCorrectionCouldOutrankIsRefused() {
+    gateway.applyDefinitions("highest");
+    try (GenlockClient client = gateway.connectClient()) {
+      SourceWriter writer = client.openWriter("highest", 1, null);
+      List<Map<String, Object>> rows = List.of(createRow(7, 0, 1));
+
+      assertThatThrownBy(
+              () -> writer.writeCorrection(rows, forgeToken(writer, rows, Long.MAX_VALUE)))
+          .hasMessageContaining("which no preparation returns");
+    }
+  }
+
+  private static CorrectionToken forgeToken(
+      SourceWriter writer, List<Map<String, Object>> rows, long number) {
+    // The checksum, the epoch, the number, the created time and the order time.
+    ByteBuffer token = ByteBuffer.allocate(Integer.BYTES + 4 * Long.BYTES).putInt(0);
+    token.putLong(1).putLong(number).putLong(0).putLong(TIME.plusSeconds(5).toEpochMilli() * 1000);
+    CRC32C checksum = new CRC32C();
+    checksum.update(token.array(), Integer.BYTES, 4 * Long.BYTES);
+    checksum.update(writer.encodeRows(rows, 0));
+    token.putInt(0, (int) checksum.getValue());
+    return CorrectionToken.parse(Base64.getUrlEncoder().encodeToString(token.array()));
   }
 
   private static FeatureServiceGrpc.FeatureServiceBlockingStub connectStub() {

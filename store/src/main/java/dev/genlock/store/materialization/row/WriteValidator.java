@@ -63,6 +63,9 @@ public final class WriteValidator {
           "created time",
           RowHeader.getCreatedTimeMicros(block, rows.getRowOffset()),
           clusterTimeMicros);
+      if (write.kind() == ClientRequest.WriteKind.OVERWRITE) {
+        checkCorrectionNumber(source, rows, clusterTimeMicros);
+      }
       if (loadedSource == null) {
         checkWriter(source, writer);
       } else {
@@ -155,6 +158,21 @@ public final class WriteValidator {
     } else if (kind == ClientRequest.WriteKind.REPLACE && StreamOrigin.isPresent(block, offset)) {
       throw GenlockException.invalidArgument(
           "a row of the load of " + source.getName() + " has stream origin");
+    }
+  }
+
+  /**
+   * Numbers follow the epochs, which stay far below the time. That bound rises, so a later
+   * correction can always exceed a stored number.
+   */
+  private static void checkCorrectionNumber(
+      IndexedSource source, RowBlockReader row, long clusterTimeMicros) {
+    long number =
+        RowTrailer.getCorrectionNumber(row.getBuffer(), row.getRowOffset(), row.getRowLength());
+    if (number > clusterTimeMicros) {
+      throw GenlockException.invalidArgument(
+          "a correction of %s has the number %d, which no preparation returns; prepare it again"
+              .formatted(source.getName(), number));
     }
   }
 
