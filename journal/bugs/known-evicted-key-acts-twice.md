@@ -8,6 +8,10 @@
 
 **Fix.** It first drops the replies above 1 KiB, and keeps their keys. A repeat of such a change is refused with the time at which it took effect.
 
+After 12,000 to 40,000 small replies the keys still went. The oldest entries now become packs of 64-bit hashes (`PackedKeys`), which are refused likewise. They may take half of the 16 MiB, which is a million keys.
+
+**Rejected.** Refusing new changes while the cache is full, as the ledger of writes does. That would refuse an urgent rollback.
+
 **Test.** `ReplyCacheTest`.
 
-**Cost.** None in format. A key can still be evicted within 24 hours, by 12,000 to 40,000 later changes.
+**Cost.** No more memory, and no new field: a pack is a saved reply. A new key is looked up in at most 512 packs. More than a million changes in a day still evict the oldest keys, which is a stated limit like that of writes.
