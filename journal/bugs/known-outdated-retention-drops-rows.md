@@ -4,10 +4,15 @@
 
 **Symptom.** A retention of 60 s had been lengthened after the backup. The restore said nothing, and the rows expired before the operator's apply.
 
-**Cause.** The restore refused only if a row had expired by its end.
+**Cause.** Only the operator knows the last retention, but expiry ran from the restore on.
 
-**Fix.** Only the operator knows the last retention. The restore now requires `--retention` if a row expires within 10 minutes, and otherwise prints when the first will. Requiring it for every retention would refuse the documented command for sources that lose nothing for weeks. Suspending expiry until an apply would keep rows beyond their retention if none follows. An operator who ignores the printed time still loses the rows.
+**Fix.** A restore pauses the expiry of each source at the backup's time (`SourceGeneration.expiryPausedAtMicros`). An apply of that generation, a `declare-complete`, `--retention`, `--no-gap` or a salvage confirms the retention. Until then `status` names the source.
+A restore still requires `--retention` if a row expires within 10 minutes, because such a source would grow from the start.
 
-**Test.** `RestoreOptionsEndToEndTest.imminentExpiryMustBeConfirmedAndALaterOneIsNamed`.
+**Earlier fix.** It only printed when the first row would expire. An operator who missed that time lost the rows.
 
-**Cost.** A new refusal, which prints the options to add.
+**Rejected.** Requiring `--retention` for every source refuses the documented command. Ending the pause after a day only moves the deadline.
+
+**Test.** `RestoredCatalogTest.restoredRowsWaitForTheApplyOfALongerRetention` and `expiryResumesOnceTheRetentionIsConfirmed`; `RestoreOptionsEndToEndTest.imminentExpiryMustBeConfirmedAndALaterOneIsNamed`.
+
+**Cost.** A new optional field of the image. Rows outlive their retention until the confirmation.

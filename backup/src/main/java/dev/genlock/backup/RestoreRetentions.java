@@ -9,8 +9,6 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +44,7 @@ final class RestoreRetentions {
     this.statedRetentions = statedRetentions;
   }
 
-  /** Returns the stated retentions that are longer than the backup's, by {@code source@N}. */
+  /** Returns the confirmed retentions by {@code source@N}. The registry shortens none. */
   Map<String, AdminRequest.RetentionChange> listChanges() {
     long endMicros = Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time()));
     Set<String> unknownNames = new TreeSet<>(statedRetentions.keySet());
@@ -56,13 +54,11 @@ final class RestoreRetentions {
       unknownNames.remove(definition.name());
       unknownNames.remove(formatName(source));
       String text = findStatedRetention(source);
-      if (text != null) {
-        SourceDefinition stated = definition.withRetention(Durations.parse(text));
-        if (stated.computeRetentionFloorMicros(endMicros)
-            < definition.computeRetentionFloorMicros(endMicros)) {
-          changes.put(
-              formatName(source), new AdminRequest.RetentionChange(stated.retention(), endMicros));
-        }
+      if (isConfirmed(source)) {
+        changes.put(
+            formatName(source),
+            new AdminRequest.RetentionChange(
+                text == null ? definition.retention() : Durations.parse(text), endMicros));
       }
     }
     if (!unknownNames.isEmpty()) {
@@ -113,32 +109,29 @@ final class RestoreRetentions {
     }
   }
 
-  /**
-   * Returns, for each retention that is not stated, a warning with the time of its first expiry.
-   */
+  /** Returns a warning for each retention that is not confirmed. */
   List<String> listExpiryWarnings() {
-    List<String> warnings = new ArrayList<>();
-    for (SourceGeneration source : listUnconfirmedSources()) {
-      Duration retention = Objects.requireNonNull(source.definition().retention());
-      warnings.add(
-          "%s has the backup's retention of %s; if it was lengthened since, apply that before %s, when rows begin to expire"
-              .formatted(
-                  formatName(source),
-                  Durations.format(retention),
-                  Timestamps.toInstant(getOldestMicros(source.id())).plus(retention)));
-    }
-    return warnings;
+    return listUnconfirmedSources().stream()
+        .map(
+            source ->
+                "%s has the backup's retention of %s; its rows do not expire until you apply its current definition"
+                    .formatted(
+                        formatName(source), Durations.format(source.definition().retention())))
+        .toList();
   }
 
-  /** Returns the sources whose retention may be outdated. A salvage has the last ones. */
+  /** Returns the sources whose retention may be outdated. */
   private List<SourceGeneration> listUnconfirmedSources() {
-    return Objects.requireNonNullElse(index.salvaged(), false)
-        ? List.of()
-        : sources.values().stream()
-            .filter(
-                source ->
-                    findStatedRetention(source) == null && source.definition().retention() != null)
-            .toList();
+    return sources.values().stream()
+        .filter(source -> !isConfirmed(source) && source.definition().retention() != null)
+        .toList();
+  }
+
+  /** A salvage has the last retentions. */
+  private boolean isConfirmed(SourceGeneration source) {
+    return findStatedRetention(source) != null
+        || (Objects.requireNonNullElse(index.salvaged(), false)
+            && source.expiryPausedAtMicros() == null);
   }
 
   private @Nullable String findStatedRetention(SourceGeneration source) {

@@ -28,7 +28,7 @@ import java.util.function.BiConsumer;
 public final class Restorer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** The least time after a restore in which the operator can apply a longer retention. */
+  /** A source that expires rows this soon would grow at once while its expiry is paused. */
   private static final long MIN_APPLY_PERIOD_MICROS = 600_000_000;
 
   /** A file holds one shard of the old cluster, so several are needed to keep all shards busy. */
@@ -129,7 +129,7 @@ public final class Restorer {
     return index;
   }
 
-  /** Returns what the operator must do in time, unless nothing changed after the backup. */
+  /** Returns what the operator must still do, unless nothing changed after the backup. */
   public List<String> listWarnings() {
     return options.recordsGap() ? retentions.listExpiryWarnings() : List.of();
   }

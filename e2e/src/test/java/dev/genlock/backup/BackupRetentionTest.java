@@ -9,6 +9,7 @@ import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.registry.catalog.machine.CatalogExport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,9 @@ class BackupRetentionTest {
       assertThatThrownBy(() -> createRetentions(catalog, Map.of("stats", "2h")).listChanges())
           .hasMessageContaining("different retentions");
       assertThat(createRetentions(catalog, Map.of("stats@1", "1h", "stats@2", "3h")).listChanges())
-          .containsOnlyKeys("stats@2");
+          .extractingByKeys("stats@1", "stats@2")
+          .map(AdminRequest.RetentionChange::retention)
+          .containsExactly(Duration.ofHours(1), Duration.ofHours(3));
     }
   }
 

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     undone; 0 if every undone version has a record
  * @param readableSinceMicros when its initial load or its restore ended, or when it was created if
  *     it needed neither; {@link #NOT_READABLE} until then. It is 0 if that preceded release 0.4.1.
+ * @param expiryPausedAtMicros the time of the backup whose retention, which may be outdated, has
+ *     yet to be confirmed; no row expires after it. Null otherwise.
  */
 @Copyable
 public record SourceGeneration(
@@ -43,7 +45,8 @@ public record SourceGeneration(
     @Nullable Long expiredBeforeMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restoring,
     int maxUntrackedTableId,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readableSinceMicros)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readableSinceMicros,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiryPausedAtMicros)
     implements SourceGenerationBuilder.With {
   public static final long NOT_READABLE = Long.MAX_VALUE;
 
@@ -74,7 +77,8 @@ public record SourceGeneration(
         null,
         false,
         0,
-        0);
+        0,
+        null);
   }
 
   /** Returns the id of the first grouping of this event source, or else {@code id}. */
@@ -115,7 +119,8 @@ public record SourceGeneration(
 
   /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */
   public long getRetentionFloorMicros(long nowMicros) {
-    return definition.computeRetentionFloorMicros(nowMicros);
+    return definition.computeRetentionFloorMicros(
+        expiryPausedAtMicros == null ? nowMicros : Math.min(nowMicros, expiryPausedAtMicros));
   }
 
   /** Returns the event time before which rows may have expired, under any retention. */

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
@@ -90,7 +92,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "outdated-retention-drops-rows", withExceptions = AssertionError.class)
   void restoredRowsWaitForTheApplyOfALongerRetention() {
     apply(formatSource(SETTINGS + ", retention: 1h, revision: second"));
     long backupMicros = host.getClusterTimeMicros();
@@ -107,7 +108,45 @@ class RestoredCatalogTest extends RestoreFixture {
     assertThat(
             target.findSource(number).getRetentionFloorMicros(target.host.getClusterTimeMicros()))
         .isLessThan(backupMicros);
-    assertThat(target.findSource(number).expiredBeforeMicros()).isNull();
+    assertThat(target.findSource(number).expiredBeforeMicros())
+        .as("only what the old cluster had expired")
+        .isEqualTo(backupMicros - HOUR.toNanos() / 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apply", "declare", "state", "no gap", "nothing"})
+  void expiryResumesOnceTheRetentionIsConfirmed(String confirmation) {
+    String definition = formatSource(SETTINGS + ", retention: 1h, revision: second");
+    int number = apply(definition).sources().getFirst().generation();
+    String name = "stats@" + number;
+    long backupMicros = host.getClusterTimeMicros();
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup",
+            exportCatalog(this),
+            0,
+            100,
+            Map.of(),
+            confirmation.equals("state")
+                ? Map.of(name, new AdminRequest.RetentionChange(HOUR, backupMicros))
+                : Map.of()));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", !confirmation.equals("no gap")));
+    target.advanceTime(HOUR.multipliedBy(2));
+
+    if (confirmation.equals("apply")) {
+      target.apply(definition);
+    } else if (confirmation.equals("declare")) {
+      target.call(new AdminRequest.DeclareComplete(List.of(name), null, "replayed"));
+    }
+
+    boolean isPaused = confirmation.equals("nothing");
+    long nowMicros = target.host.getClusterTimeMicros();
+    assertThat(target.findSource(number).getRetentionFloorMicros(nowMicros))
+        .isEqualTo((isPaused ? backupMicros : nowMicros) - HOUR.toNanos() / 1000);
+    assertThat(target.getStatus().warnings())
+        .filteredOn(warning -> warning.startsWith("no row of " + name + " has expired"))
+        .hasSize(isPaused ? 1 : 0);
   }
 
   @Test

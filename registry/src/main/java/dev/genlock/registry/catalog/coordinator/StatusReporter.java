@@ -147,6 +147,7 @@ final class StatusReporter {
     if (editor.isRestoring()) {
       warnings.add(RestoreManager.describeUnfinishedRestore(editor));
     }
+    warnings.addAll(RestoreManager.describePausedExpiries(editor));
     warnings.addAll(evidence.listWarnings());
     editor
         .backfillFailures

@@ -4,6 +4,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
+import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
 import java.util.List;
@@ -33,7 +34,11 @@ final class WriterHandlers {
                         : context.commit())
             .setEdit((request, command) -> WriterManager.closeWriter(command.editor, request)),
         RequestHandler.forChange(AdminRequest.DeclareComplete.class)
-            .setEdit((request, command) -> SourceManager.declareComplete(command.editor, request)),
+            .setEdit(
+                (request, command) -> {
+                  SourceManager.declareComplete(command.editor, request);
+                  RestoreManager.resumeExpiry(command.editor, request);
+                }),
         RequestHandler.forChange(
                 AdminRequest.RecordWrite.class,
                 Trait.IDEMPOTENT,

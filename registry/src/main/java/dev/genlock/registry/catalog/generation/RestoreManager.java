@@ -188,7 +188,13 @@ public final class RestoreManager {
     for (Keyspace keyspace : backup.image().keyspaces().values()) {
       editor.image.keyspaces.put(keyspace.withShards(createShards.apply(keyspace.id()), null));
     }
-    backup.image().sources().values().forEach(editor.image.sources::put);
+    for (SourceGeneration source : backup.image().sources().values()) {
+      // The old cluster may have lengthened the retention after the backup.
+      editor.image.sources.put(
+          source.definition().retention() == null || source.expiryPausedAtMicros() != null
+              ? source
+              : source.withExpiryPausedAtMicros(backup.timeMicros()));
+    }
     for (SourceGeneration source : backup.image().sources().values()) {
       WriterManager.fenceWriters(editor, source.id());
       DataVersionManager.restoreVersion(
@@ -282,7 +288,12 @@ public final class RestoreManager {
       }
     }
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
-      editor.image.sources.put(source.withRestoring(false));
+      boolean isRetentionCurrent =
+          !request.recordGap()
+              && Objects.equals(source.expiryPausedAtMicros(), restore.backupMicros());
+      editor.image.sources.put(
+          (isRetentionCurrent ? source.withExpiryPausedAtMicros(null) : source)
+              .withRestoring(false));
 
       // The catalog cannot know of later writes, so gc must assume one.
       editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
@@ -293,6 +304,29 @@ public final class RestoreManager {
         "backup " + restore.backupId() + (request.recordGap() ? "" : " (no gap)"),
         List.of());
     GenerationManager.markWaitingViewsReady(editor);
+  }
+
+  /** A declaration states that all changes since the backup are repeated, also of a retention. */
+  public static void resumeExpiry(CatalogEditor editor, AdminRequest.DeclareComplete request) {
+    for (String text : request.sources()) {
+      GenerationName name = GenerationName.parse(text);
+      for (int id : editor.getSource(name.name(), name.number()).listGroupingIds()) {
+        if (editor.getSource(id).expiryPausedAtMicros() != null) {
+          editor.image.sources.put(editor.getSource(id).withExpiryPausedAtMicros(null));
+        }
+      }
+    }
+  }
+
+  public static List<String> describePausedExpiries(CatalogEditor editor) {
+    return editor.image.sources.getAll().values().stream()
+        .filter(source -> source.expiryPausedAtMicros() != null)
+        .map(
+            source ->
+                "no row of %s has expired since its backup, whose retention may be outdated; apply its current definition"
+                    .formatted(editor.getWholeSourceName(source.id())))
+        .distinct()
+        .toList();
   }
 
   /** Returns the number of a new generation of the source {@code name}. */

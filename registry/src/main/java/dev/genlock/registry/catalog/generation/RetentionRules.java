@@ -24,13 +24,13 @@ final class RetentionRules {
   private RetentionRules() {}
 
   /**
-   * Returns {@code source} with {@code definition}. If that lengthens or removes the retention, the
-   * writes that it had expired stay ignored: their tombstones are gone, so a replay would restore
-   * deleted rows.
+   * Returns {@code source} with {@code definition}, which ends a pause of its expiry. If that
+   * lengthens or removes the retention, the writes that it had expired stay ignored: their
+   * tombstones are gone, so a replay would restore deleted rows.
    */
   static SourceGeneration redefineSource(
       SourceGeneration source, SourceDefinition definition, long nowMicros) {
-    SourceGeneration redefined = source.withDefinition(definition);
+    SourceGeneration redefined = source.withDefinition(definition).withExpiryPausedAtMicros(null);
     long floorMicros = source.getRetentionFloorMicros(nowMicros);
     if (redefined.getRetentionFloorMicros(nowMicros) >= floorMicros) {
       return redefined;
@@ -40,14 +40,15 @@ final class RetentionRules {
 
   /**
    * Returns {@code source} with {@code retention} from {@code timeMicros} on, if that is longer.
+   * Its expiry resumes in either case.
    */
   static SourceGeneration lengthenRetention(
       SourceGeneration source, @Nullable Duration retention, long timeMicros) {
     SourceDefinition definition = source.definition().withRetention(retention);
     return definition.computeRetentionFloorMicros(timeMicros)
-            < source.getRetentionFloorMicros(timeMicros)
+            < source.definition().computeRetentionFloorMicros(timeMicros)
         ? redefineSource(source, definition, timeMicros)
-        : source;
+        : source.withExpiryPausedAtMicros(null);
   }
 
   /** Records a lengthened retention of a source that has been written. It precedes the change. */
