@@ -44,8 +44,8 @@ final class CommitTracker {
   /** The primary needs one witness and a reader needs all, so two tolerate any single failure. */
   private static final int MAX_WITNESS_COUNT = 2;
 
-  /** A shorter wait is not recorded, because that can cost an entry. */
-  private static final long MIN_STALL_MILLIS = 250;
+  /** A shorter stall gets no entry of its own, so that a slow disk has no more syncs. */
+  private static final long MIN_SAVED_STALL_MILLIS = 1000;
 
   /** The progress of the last entry. */
   enum Phase {
@@ -228,7 +228,7 @@ final class CommitTracker {
 
   void tick(Set<String> suspects) {
     decisionAgeTicks++;
-    if (phase == Phase.IDLE && stallMillis > 0) {
+    if (phase == Phase.IDLE && stallMillis >= MIN_SAVED_STALL_MILLIS) {
       appendEmptyEntry();
     }
     if (phase == Phase.AWAITING_CONFIRMATION && isConfirmationLate()) {
@@ -258,9 +258,7 @@ final class CommitTracker {
 
   private void measureStall() {
     long waitedMillis = (context.session.getClusterTimeMicros() - lastEntryMicros) / 1000;
-    if (lastEntryMicros > 0 && waitedMillis >= MIN_STALL_MILLIS) {
-      stallMillis = Math.clamp(waitedMillis, 0, Integer.MAX_VALUE);
-    }
+    stallMillis = lastEntryMicros == 0 ? 0 : Math.clamp(waitedMillis, 0, Integer.MAX_VALUE);
   }
 
   private LogEntry appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
