@@ -102,6 +102,23 @@ def read_values(reader, keys):
     return [v if s == "PRESENT" else s for v, s in zip(values, statuses, strict=True)]
 
 
+@pytest.mark.parametrize("moved_field", ["buyer_id", "district_id"])
+def test_tied_move_across_requests_counts_once(cluster, client, manifest, monkeypatch, moved_field):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 8)
+    now = datetime.now(UTC) - timedelta(seconds=5)
+    order = create_order(next(BUYERS), 1, now - timedelta(minutes=5), 1.0)
+    client.write_rows("purchases@1", pd.DataFrame([order | {"_created_time": order["event_time"]}]))
+    moved = order | {moved_field: next(BUYERS)}
+    rows = [order | {"_delete": True}, moved]
+
+    client.write_rows("purchases@1", pd.DataFrame(rows).assign(_created_time=now))
+
+    reader = client.open_reader("fraud", manifest)
+    assert read_values(reader, {"buyer_id": moved["buyer_id"]})[0] == 1
+    basket = client.open_reader("basket", genlock.Manifest.read(cluster.directory / "basket.json"))
+    assert read_values(basket, {key: moved[key] for key in ("buyer_id", "district_id")})[0] == 1
+
+
 def write_parquet_load(cluster, client, source, table):
     cluster.run(
         "load", f"{source}@1", interfaces.save_parquet(table, cluster.directory / "a.parquet")

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -85,13 +86,12 @@ async def write_rows(
     # The gateway validates one request as a whole, and resolves its ties. Several need a dry run.
     if len(parts) > 1:
         identities: list[bytes] = []
+        event_identities: list[bytes] = []
         for part, first_index in zip(parts, first_indexes, strict=True):
-            identities += (await send_part(part, first_index, dry_run=True)).row_identities
-        is_last = _select_rows(identities, overwrite)
-        parts = [
-            part.filter(is_last[first_index : first_index + part.num_rows])
-            for part, first_index in zip(parts, first_indexes, strict=True)
-        ]
+            reply = await send_part(part, first_index, dry_run=True)
+            identities += reply.row_identities
+            event_identities += reply.event_identities
+        parts = _assign_rows(table, parts, _select_rows(identities, overwrite), event_identities)
         if key:
             # The gateway records no key for an empty part, or a plain one with all created times.
             unhashed_key_index = next(
@@ -131,6 +131,24 @@ def _select_rows(identities: list[bytes], overwrite: bool) -> Any:
         rank = (event_micros, created_micros == _NO_CREATED_MICROS, created_micros, index)
         newest_by_key[identity[16:]] = max(rank, newest_by_key.get(identity[16:], rank))
     return pd.RangeIndex(len(identities)).isin([rank[-1] for rank in newest_by_key.values()])
+
+
+def _assign_rows(
+    table: pa.Table, parts: list[pa.Table], is_selected: Any, event_identities: list[bytes]
+) -> list[pa.Table]:
+    """Returns the selected rows of each part. An event's tied rows go to the last one's part."""
+    part_indexes = np.repeat(np.arange(len(parts)), [part.num_rows for part in parts])
+    if event_identities:
+        event_indexes, _ = pd.Index(event_identities).factorize()
+        part_indexes = pd.Series(part_indexes).groupby(event_indexes).transform("last").to_numpy()
+    selected = np.flatnonzero(is_selected)
+    ordered = selected[np.argsort(part_indexes[selected], kind="stable")]
+    starts = np.searchsorted(part_indexes[ordered], np.arange(1, len(parts)))
+    # ``take`` joins all chunks of its input, so it gets only the range that it needs.
+    return [
+        table[rows[0] : rows[-1] + 1].take(rows - rows[0]) if len(rows) else table[:0]
+        for rows in np.split(ordered, starts)
+    ]
 
 
 def _add_keyless_hint(error: GenlockError, table: pa.Table) -> GenlockError:

@@ -176,16 +176,18 @@ class WriteRowsRequest(_message.Message):
     def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ..., overwrite: bool = ..., record_key: bool = ..., prepare_correction: bool = ..., correction_token: _Optional[str] = ...) -> None: ...
 
 class WriteRowsResponse(_message.Message):
-    __slots__ = ("row_count", "superseded_row_count", "row_identities", "correction_token")
+    __slots__ = ("row_count", "superseded_row_count", "row_identities", "correction_token", "event_identities")
     ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     SUPERSEDED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     ROW_IDENTITIES_FIELD_NUMBER: _ClassVar[int]
     CORRECTION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    EVENT_IDENTITIES_FIELD_NUMBER: _ClassVar[int]
     row_count: int
     superseded_row_count: int
     row_identities: _containers.RepeatedScalarFieldContainer[bytes]
     correction_token: str
-    def __init__(self, row_count: _Optional[int] = ..., superseded_row_count: _Optional[int] = ..., row_identities: _Optional[_Iterable[bytes]] = ..., correction_token: _Optional[str] = ...) -> None: ...
+    event_identities: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, row_count: _Optional[int] = ..., superseded_row_count: _Optional[int] = ..., row_identities: _Optional[_Iterable[bytes]] = ..., correction_token: _Optional[str] = ..., event_identities: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class EraseKeysRequest(_message.Message):
     __slots__ = ("keys", "wait", "dry_run", "idempotency_key")

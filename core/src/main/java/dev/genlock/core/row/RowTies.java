@@ -14,11 +14,23 @@ public final class RowTies {
 
   /** Returns bytes that are equal for two source rows of a table exactly if they tie. */
   public static byte[] encodeIdentity(RowBlockReader row) {
+    return encodeIdentity(row, row.getKeyOffset(), row.getKeyLength());
+  }
+
+  /** Returns bytes that are equal for two events if their copies may tie in some grouping. */
+  public static byte[] encodeEventIdentity(RowBlockReader row) {
+    return encodeIdentity(
+        row,
+        EventKey.getIdOffset(row.getBuffer(), row.getKeyOffset(), row.getKeyLength()),
+        EventKey.getIdLength(row.getBuffer(), row.getKeyOffset(), row.getKeyLength()));
+  }
+
+  private static byte[] encodeIdentity(RowBlockReader row, int keyOffset, int keyLength) {
     byte[] block = row.getBuffer();
-    return ByteBuffer.allocate(2 * Long.BYTES + row.getKeyLength())
+    return ByteBuffer.allocate(2 * Long.BYTES + keyLength)
         .putLong(RowHeader.getEventTimeMicros(block, row.getRowOffset()))
         .putLong(RowHeader.getCreatedTimeMicros(block, row.getRowOffset()))
-        .put(block, row.getKeyOffset(), row.getKeyLength())
+        .put(block, keyOffset, keyLength)
         .array();
   }
 

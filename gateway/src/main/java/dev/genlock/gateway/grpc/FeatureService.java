@@ -288,7 +288,8 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       } else if (request.getRecordKey()) {
         writer.recordKey(rows, options);
       }
-      return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
+      addIdentities(writer, rows, response);
+      return response.build();
     }
 
     WriteResult result;
@@ -322,21 +323,25 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     }
   }
 
-  private static List<ByteString> encodeIdentities(
-      SourceWriter writer, List<Map<String, @Nullable Object>> rows) {
+  private static void addIdentities(
+      SourceWriter writer,
+      List<Map<String, @Nullable Object>> rows,
+      WriteRowsResponse.Builder response) {
     SourceRowEncoder encoder = new SourceRowEncoder(writer.getSource().definition());
     GroupingKeys groupingKeys = new GroupingKeys(writer.getSource().definition());
-    List<ByteString> identities = new ArrayList<>();
+    boolean hasGroupings = writer.getSource().definition().countGroupings() > 1;
     for (Map<String, @Nullable Object> row : rows) {
       RowBlockWriter block = new RowBlockWriter();
       // One default, which no explicit created time equals, makes the rows without one tie.
       encoder.appendTo(block, writer.getSource().id(), row, Long.MIN_VALUE);
       RowBlockReader entry = block.createReader();
       entry.next();
-      identities.add(
+      response.addRowIdentities(
           ByteString.copyFrom(groupingKeys.appendKeys(RowTies.encodeIdentity(entry), entry)));
+      if (hasGroupings) {
+        response.addEventIdentities(ByteString.copyFrom(RowTies.encodeEventIdentity(entry)));
+      }
     }
-    return identities;
   }
 
   private static List<Map<String, @Nullable Object>> convertRows(WriteRowsRequest request) {
