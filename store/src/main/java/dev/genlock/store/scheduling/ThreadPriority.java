@@ -1,15 +1,11 @@
 package dev.genlock.store.scheduling;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets the threads that serve reads and commit writes outrank compilers, checkpoints and the
- * garbage collector. Those of the commit path also get short time slices, with which they preempt a
- * read loop when they wake. See journal/cpu-sharing.md.
+ * garbage collector. A thread that wakes preempts one with a longer time slice, so the slices of the
+ * commit path are the shortest, and those of read loops are below the kernel's default of 1.4 to 3
+ * ms. See journal/cpu-sharing.md and journal/read-loop-affinity.md.
  *
  * <p>With one processor the order is reversed. Replication then runs in short slices at the default
  * priority, so that reads, and any process that carries their packets, run between the slices. See
@@ -37,7 +34,7 @@ public final class ThreadPriority {
   /** The nice value and time slice of a thread, and both with one processor. 0 is the default. */
   public enum Role {
     /** Saturating reads leave the protocol loop a third of a single processor. */
-    READ_LOOP(-10, 0, -3, 100_000),
+    READ_LOOP(-10, 1_200_000, -3, 100_000),
     PROTOCOL_LOOP(-10, 1_000_000, 0, 300_000),
     LOG_WRITER(-10, 100_000, 0, 100_000),
     /** The JVM's thread that stops all others for a phase of a collection, and resumes them. */
@@ -66,19 +63,6 @@ public final class ThreadPriority {
   /** Threads that the caller starts later do not inherit its priority. */
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
-  private static final long CALL_NUMBER =
-      switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
-        case "Linux amd64" -> 314;
-        case "Linux aarch64" -> 274;
-        default -> 0;
-      };
-
-  private static final MethodHandle SYSCALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
-              Linker.Option.firstVariadicArg(1));
-
   /** The roles whose refused nice value has been logged. */
   private static final Set<Role> LIMITED_ROLES = ConcurrentHashMap.newKeySet();
 
@@ -91,7 +75,7 @@ public final class ThreadPriority {
 
   /** Gives the JVM's safepoint thread its priority, because every loop waits for that thread. */
   public static void setSafepointPriority() {
-    if (CALL_NUMBER == 0) {
+    if (!SystemCalls.isSupported()) {
       return;
     }
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
@@ -121,7 +105,7 @@ public final class ThreadPriority {
    * @param threadId the kernel's, or 0 for the calling thread
    */
   private static void setPriority(long threadId, String threadName, Role role) {
-    if (CALL_NUMBER == 0) {
+    if (!SystemCalls.isSupported()) {
       return;
     }
     int nice = role.nice;
@@ -136,18 +120,14 @@ public final class ThreadPriority {
     }
   }
 
-  /** Calls {@code sched_setattr}, for which older C libraries have no function. */
   private static boolean trySetAttributes(long threadId, int nice, long timeSliceNanos) {
-    MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow("syscall");
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_SIZE, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_SIZE);
       attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
       attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSliceNanos);
-      return (long) SYSCALL.invokeExact(function, CALL_NUMBER, threadId, attributes, 0L) == 0;
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call sched_setattr", e);
+      return SystemCalls.tryCall(SystemCalls.Call.SCHED_SETATTR, threadId, attributes.address(), 0);
     }
   }
 }

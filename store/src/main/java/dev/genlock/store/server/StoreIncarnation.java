@@ -14,6 +14,7 @@ import dev.genlock.store.lease.Lease;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.scheduling.SpareCpuMeter;
+import dev.genlock.store.scheduling.ThreadAffinity;
 import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.serving.JitWarmup;
 import dev.genlock.store.table.TableMemory;
@@ -21,6 +22,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -80,11 +82,7 @@ final class StoreIncarnation implements AutoCloseable {
     StoreNode created =
         CompletableFuture.supplyAsync(() -> new StoreNode(settings.node(), host), loop::execute)
             .join();
-    List<EventLoop> readLoops = new ArrayList<>();
-    for (int i = 0; i < settings.readThreadCount(); i++) {
-      readLoops.add(network.createLoop("genlock-read-" + i));
-      readLoops.getLast().execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.READ_LOOP));
-    }
+    List<EventLoop> readLoops = createReadLoops(settings.readThreadCount());
     network.listen(
         new Address(settings.bindHost(), settings.node().peerAddress().port()),
         List.of(loop),
@@ -126,6 +124,23 @@ final class StoreIncarnation implements AutoCloseable {
         });
     // After a restart of all nodes, this overlaps the registry's start.
     var _ = warmedUp.thenRun(workers::loadCompiler);
+  }
+
+  private List<EventLoop> createReadLoops(int loopCount) {
+    List<Integer> cpus =
+        ThreadAffinity.selectLoopCpus(
+            ThreadAffinity.readAllowedCpus(), loopCount, new SplittableRandom());
+    List<EventLoop> readLoops = new ArrayList<>();
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop readLoop = network.createLoop("genlock-read-" + index);
+      readLoop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.READ_LOOP));
+      if (!cpus.isEmpty()) {
+        int cpu = cpus.get(index);
+        readLoop.execute(() -> ThreadAffinity.pinCurrentThread(cpu));
+      }
+      readLoops.add(readLoop);
+    }
+    return readLoops;
   }
 
   private StoreNode.ShardLoop createShardLoop(
