@@ -126,6 +126,7 @@ Each file records one design decision: the problem, the options with their measu
 - [One overload controller in the client](client-overload.md)
 - [CPU cost of a read in the client](client-read-cost.md)
 - [Sharing CPUs between threads and processes](cpu-sharing.md)
+- [A CPU for each read loop](read-loop-affinity.md)
 - [Finding the time columns of a Feast write](feast-time-columns.md)
 - [Stopping a gateway, and Armeria's defaults for connections](gateway-connections.md)
 - [The cost of an HTTP read](gateway-reads.md)

@@ -42,7 +42,9 @@ public final class ThreadAffinity {
     return cpus;
   }
 
-  /** Returns the CPUs of the calling thread, or an empty list if the system does not report them. */
+  /**
+   * Returns the CPUs of the calling thread, or an empty list if the system does not report them.
+   */
   public static List<Integer> readAllowedCpus() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);

@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets the threads that serve reads and commit writes outrank compilers, checkpoints and the
- * garbage collector. A thread that wakes preempts one with a longer time slice, so the slices of the
- * commit path are the shortest, and those of read loops are below the kernel's default of 1.4 to 3
- * ms. See journal/cpu-sharing.md and journal/read-loop-affinity.md.
+ * garbage collector. A thread that wakes preempts one with a longer time slice, so the slices of
+ * the commit path are the shortest, and those of read loops are below the kernel's default of 1.4
+ * to 3 ms. See journal/cpu-sharing.md and journal/read-loop-affinity.md.
  *
  * <p>With one processor the order is reversed. Replication then runs in short slices at the default
  * priority, so that reads, and any process that carries their packets, run between the slices. See

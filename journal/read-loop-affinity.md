@@ -1,0 +1,38 @@
+# A CPU for each read loop
+
+In a rollout the read loops of a store with two CPUs [lost half of their time](where-the-time-goes.md#what-stands-in-the-way) to threads with a ninth of their weight.
+Linux balances weights, so it puts both read loops on one CPU, and the node loop with the compilers on the other.
+
+## Method
+
+Release 0.4.0 ran `dense.yaml` with 40,000 customers on 20 of 32 Intel Xeon vCPUs of 2.1 GHz, while builds used the others: 4 stores on 8 CPUs, 20 clients on 12, 66,000 rows/s and 850,000 vectors/s.
+That corresponds to 1.3 to 1.4M vectors/s on the whole machine. A script changed the threads' affinity and priority between windows of 5 s, each with a mass rollout, in a mixed order.
+
+| Read loops of the stores | Loops of the load process | Read p99, ms | Slowest 1%: late start; in sockets, ms | CPUs for which the read loops waited |
+|---|---|---|---|---|
+| Pinned, slices of 1.2 ms | Not pinned | 98, 136, 27 | 32 to 176; 8 to 14 | 1.0 to 1.5 |
+| The same | Not pinned, nice -10, slices of 0.4 ms | 68, 132, 27 | 38 to 135; 7 to 28 | 1.0 to 1.4 |
+| The same | **Pinned** | 9.9 | 6; 6 | 1.2 |
+| Not pinned | Pinned, nice -10, slices of 0.4 ms | 16.9, 28.0, 15.9 | 4 to 9; 12 to 26 | 1.4 to 1.5 |
+| Pinned | The same | 7.6, 14.3 | 4 to 19; 5 to 8 | 0.9 to 1.1 |
+| **Pinned, slices of 1.2 ms** | The same | 14.3, 8.4, 8.3 | 5 to 13; 5 to 9 | 0.9 to 1.2 |
+| The same at nice -15 | The same | 6.1, 9.3 | 5 to 12; 4 | 0.7 |
+
+The cluster's first window, with cold compilers, is left out. It had the variant of the last row but one, and p99 of 17 ms.
+
+- **Pinning the read loops** cuts the time of the slowest reads in sockets to a third.
+- **The short slice** shows no gain in this table. In an earlier run at 800,000 vectors/s with slices of 1.5 ms, that time was 4.5 and 5.7 ms, against 8.8, 11.6 and 6.7 without.
+  It is kept because a pinned loop that wakes cannot move to an idle CPU, and would wait for the rest of a background thread's slice of 2.8 ms.
+- Nice -15 is not kept. The node loops then waited twice as long, write p50 rose from 12 to between 15 and 18 ms, and the systemd unit permits only -10.
+
+## When a store pins
+
+Only if its read loops are exactly as many as the CPUs that it may use, which by default holds for two and three CPUs.
+
+| Case | Behaviour |
+|---|---|
+| Four or more CPUs, or a quota on a larger machine | Not pinned. A quarter of the CPUs has no read loop, and the scheduler can wake a loop there. This was not measured. |
+| Several stores on the same two or three CPUs | Each pins its loops in a random order, because a store's first connection goes to its first loop. |
+| The call is refused, or the system is not Linux | The loops keep all CPUs. |
+
+The first version divided any set of CPUs among the loops. With 48 loops on 64 CPUs that other processes share, it would have tied most loops to one CPU each for no known gain.
