@@ -172,7 +172,12 @@ public final class Accumulator {
    * Returns false if the expression of {@code event} failed, or gave NaN or a value out of range.
    */
   boolean isValid(Event event) {
-    return Math.abs(event.number * scale) <= maxScaledMagnitude;
+    return isValid(event.number);
+  }
+
+  /** If it holds for {@code number}, it holds for every number of a lesser magnitude. */
+  boolean isValid(double number) {
+    return Math.abs(number * scale) <= maxScaledMagnitude;
   }
 
   /** Returns the first time after the tile at {@code tileIndex}. */

@@ -2,7 +2,6 @@ package dev.genlock.aggregate;
 
 import static dev.genlock.transform.AggregateInputs.NONE;
 
-import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.transform.AggregateInputs;
@@ -19,15 +18,10 @@ public final class EventInputs {
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(ViewProjector::createScratch);
 
-  private final RowLayout layout;
+  private final int tag;
 
-  /** By feature: the column of {@link #layout}, or {@code NONE}. */
-  private final int[] expressionColumns;
-
-  private final int[] filterColumns;
-
-  /** By feature: what is added to a float. 0.0 turns -0.0 into 0.0, and -0.0 changes nothing. */
-  private final double[] zeros;
+  /** By feature. */
+  private final FeatureInput[] featureInputs;
 
   /** Null if the inputs are read from the given row itself. */
   private final @Nullable ViewProjector projector;
@@ -38,18 +32,18 @@ public final class EventInputs {
 
   private EventInputs(
       ViewAggregator view, RowLayout layout, int[] columns, @Nullable ViewProjector projector) {
-    this.layout = layout;
+    tag = layout.getTag();
     this.projector = projector;
-    int featureCount = view.getOutputLayout().getColumnCount();
-    expressionColumns = new int[featureCount];
-    filterColumns = new int[featureCount];
-    zeros = new double[featureCount];
-    for (int feature = 0; feature < featureCount; feature++) {
+    featureInputs = new FeatureInput[view.getOutputLayout().getColumnCount()];
+    for (int feature = 0; feature < featureInputs.length; feature++) {
       int expression = view.inputs.getExpressionIndex(feature);
       int filter = view.inputs.getFilterIndex(feature);
-      zeros[feature] = view.inputs.hasOneZero(feature) ? 0.0 : -0.0;
-      expressionColumns[feature] = expression == NONE ? NONE : columns[expression];
-      filterColumns[feature] = filter == NONE ? NONE : columns[filter];
+      featureInputs[feature] =
+          new FeatureInput(
+              layout,
+              expression == NONE ? NONE : columns[expression],
+              filter == NONE ? NONE : columns[filter],
+              view.inputs.hasOneZero(feature));
     }
   }
 
@@ -93,7 +87,7 @@ public final class EventInputs {
     if (projector == null) {
       row = buffer;
       offset = event.getRowOffset();
-      return RowHeader.getTag(buffer, offset) == layout.getTag();
+      return RowHeader.getTag(buffer, offset) == tag;
     }
     while (true) {
       int length =
@@ -101,42 +95,66 @@ public final class EventInputs {
       if (length != ViewProjector.OUTPUT_FULL) {
         return length != ViewProjector.UNREADABLE_ROW;
       }
-      row = new byte[2 * row.length + 64];
+      row = growRows(row);
     }
+  }
+
+  /**
+   * Makes the events of {@code block} in the range of indexes the rows of its {@link InputBatch},
+   * or returns false if one lacks a derived column.
+   */
+  boolean trySelectRange(EventBlock block, int start, int end) {
+    if (projector != null) {
+      return tryProjectRange(projector, block, start, end);
+    }
+    byte[] rows = block.bytes;
+    int[] eventOffsets = block.rowOffsets;
+    int[] rowOffsets = block.inputs.rowOffsets;
+    int tagDifference = 0;
+    for (int index = start; index < end; index++) {
+      rowOffsets[index] = eventOffsets[index];
+      tagDifference |= RowHeader.getTag(rows, eventOffsets[index]) ^ tag;
+    }
+    block.inputs.rows = rows;
+    return tagDifference == 0;
+  }
+
+  private boolean tryProjectRange(
+      ViewProjector rowProjector, EventBlock block, int start, int end) {
+    InputBatch batch = block.inputs;
+    int position = 0;
+    for (int index = start; index < end; ) {
+      int length =
+          rowProjector.project(
+              block.bytes,
+              block.rowOffsets[index],
+              block.rowLengths[index],
+              batch.projectedRows,
+              position,
+              scratch);
+      if (length == ViewProjector.UNREADABLE_ROW) {
+        return false;
+      } else if (length == ViewProjector.OUTPUT_FULL) {
+        batch.projectedRows = growRows(batch.projectedRows);
+      } else {
+        batch.rowOffsets[index++] = position;
+        position += length;
+      }
+    }
+    batch.rows = batch.projectedRows;
+    return true;
+  }
+
+  private static byte[] growRows(byte[] rows) {
+    return Arrays.copyOf(rows, 2 * rows.length + 64);
+  }
+
+  FeatureInput getFeatureInput(int featureIndex) {
+    return featureInputs[featureIndex];
   }
 
   /** Gives {@code event} the input of the feature at {@code featureIndex}, but not its identity. */
   public Event fillInput(int featureIndex, Event event) {
-    int filter = filterColumns[featureIndex];
-    if (filter != NONE) {
-      if (layout.isNull(row, offset, filter)) {
-        return fillMissingInput(filter, event);
-      } else if (!layout.getBoolean(row, offset, filter)) {
-        return event.setSkipped();
-      }
-    }
-    int column = expressionColumns[featureIndex];
-    if (column == NONE) {
-      return event.setLong(0);
-    } else if (layout.isNull(row, offset, column)) {
-      return fillMissingInput(column, event);
-    }
-    ValueType type = layout.getType(column);
-    return switch (type) {
-      case FLOAT64 -> event.setDouble(layout.getDouble(row, offset, column) + zeros[featureIndex]);
-      case INT64, TIMESTAMP -> event.setLong(layout.getLong(row, offset, column));
-      case FLOAT32 -> event.setDouble(layout.getFloat(row, offset, column) + zeros[featureIndex]);
-      case INT32 -> event.setLong(layout.getInt(row, offset, column));
-      case BOOL -> event.setLong(layout.getBoolean(row, offset, column) ? 1 : 0);
-      default ->
-          event.setBytes(
-              row,
-              layout.getVariableOffset(row, offset, column),
-              layout.getVariableLength(row, offset, column));
-    };
-  }
-
-  private Event fillMissingInput(int column, Event event) {
-    return layout.isError(row, offset, column) ? event.setFailed() : event.setSkipped();
+    return featureInputs[featureIndex].fillEvent(row, offset, event);
   }
 }

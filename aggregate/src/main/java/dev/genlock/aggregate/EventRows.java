@@ -32,4 +32,12 @@ public interface EventRows {
 
   /** Returns the current event, which is valid until the cursor moves. */
   Row getRow();
+
+  /**
+   * Returns the next older events, or an empty block after the oldest. Only {@link #seekToEnd} and
+   * other calls of this method may precede it. The block is valid until the next call.
+   *
+   * @param minMicros the caller reads no further block once it has met an event before this time
+   */
+  EventBlock readBlock(long minMicros);
 }

@@ -22,6 +22,17 @@ final class ExtremeKernel extends WordKernel {
   }
 
   @Override
+  boolean tryAddColumn(long[] words, InputBatch batch) {
+    long extremeCode = inversionMask == 0 ? batch.maxCode : batch.minCode;
+    int tieCount = 0;
+    for (int index = 0; index < batch.inputCount; index++) {
+      tieCount += batch.codes[index] == extremeCode ? 1 : 0;
+    }
+    combine(words, 0, batch.inputCount, extremeCode ^ inversionMask, tieCount);
+    return true;
+  }
+
+  @Override
   boolean subtractOneOfSeveral(long[] words, int offset, Event event) {
     return subtractCode(words, offset, event.input.code ^ inversionMask);
   }

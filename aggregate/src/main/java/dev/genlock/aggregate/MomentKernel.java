@@ -35,6 +35,27 @@ final class MomentKernel extends WordKernel {
   }
 
   @Override
+  boolean tryAddColumn(long[] words, InputBatch batch) {
+    words[0] += batch.inputCount;
+    if (wordCount == SUM) {
+      return true;
+    }
+    // The halves of so few terms add up without a carry.
+    long lowSum = 0;
+    long highSum = 0;
+    long[] codes = batch.codes;
+    for (int index = 0; index < batch.inputCount; index++) {
+      long term = computeTerm(codes[index]);
+      lowSum += term & 0xFFFF_FFFFL;
+      highSum += term >> Integer.SIZE;
+      addSquare(words, 0, term, false);
+    }
+    addTerm(words, SUM, SUM_WORD_COUNT, lowSum, 0, false);
+    addTerm(words, SUM, SUM_WORD_COUNT, highSum << Integer.SIZE, highSum >> Integer.SIZE, false);
+    return true;
+  }
+
+  @Override
   boolean subtractOneOfSeveral(long[] words, int offset, Event event) {
     update(words, offset, event, true);
     return true;
@@ -43,12 +64,20 @@ final class MomentKernel extends WordKernel {
   private void update(long[] words, int offset, Event event, boolean isNegated) {
     words[offset] += isNegated ? -1 : 1;
     if (wordCount > SUM) {
-      long term = hasFloatInput ? (long) Math.rint(event.number * scale) : event.input.code;
+      long term = computeTerm(event.input.code);
       addTerm(words, offset + SUM, SUM_WORD_COUNT, term, term >> 63, isNegated);
-      if (wordCount > SQUARES) {
-        long high = Math.multiplyHigh(term, term);
-        addTerm(words, offset + SQUARES, SQUARES_WORD_COUNT, term * term, high, isNegated);
-      }
+      addSquare(words, offset, term, isNegated);
+    }
+  }
+
+  private long computeTerm(long code) {
+    return hasFloatInput ? (long) Math.rint(Value.decodeDouble(code) * scale) : code;
+  }
+
+  private void addSquare(long[] words, int offset, long term, boolean isNegated) {
+    if (wordCount > SQUARES) {
+      long high = Math.multiplyHigh(term, term);
+      addTerm(words, offset + SQUARES, SQUARES_WORD_COUNT, term * term, high, isNegated);
     }
   }
 

@@ -37,6 +37,11 @@ abstract class State {
     }
   }
 
+  /** Adds the column of {@code batch}, or returns false if its events must be added singly. */
+  boolean tryAddColumn(InputBatch batch) {
+    return false;
+  }
+
   final void merge(TileState tile) {
     accumulator.checkSame(tile.state.accumulator);
     eventCount += tile.state.eventCount;

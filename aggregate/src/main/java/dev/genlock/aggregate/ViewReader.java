@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Computes the generation row of some features of one view, from a key's events or its summary. One
  * thread creates and uses it.
  *
- * <p>A scan visits each event once. Features that differ only in their windows share a state, which
- * gives each its result when the scan passes the start of its window.
+ * <p>A scan takes the events in blocks, and adds those between two window starts to one state after
+ * the other. Features that differ only in their windows share a state, which gives each its result
+ * when the scan passes the start of its window.
  */
 public final class ViewReader {
   /** Whether a read has produced its row. */
@@ -39,17 +40,18 @@ public final class ViewReader {
   /** The state of the columns that differ only in their windows. */
   private static final class SharedState {
     final State state;
-    final int feature;
+    final FeatureInput input;
 
-    /** Whether the previous element of {@code states} has the same expression and filter. */
-    boolean repeatsInput;
+    /** Equal for the states that have the same expression and filter. */
+    final long inputKey;
 
     /** The start of the longest complete window. */
     long startMicros;
 
-    SharedState(State state, int feature) {
+    SharedState(State state, FeatureInput input, long inputKey) {
       this.state = state;
-      this.feature = feature;
+      this.input = input;
+      this.inputKey = inputKey;
     }
   }
 
@@ -61,7 +63,6 @@ public final class ViewReader {
   private final AggregateResult result = new AggregateResult();
   private final Event event = new Event();
   private final SharedState[] states;
-  private final boolean needsIds;
 
   /** False if a result changes between two steps of its window. */
   private final boolean isCacheable;
@@ -109,7 +110,6 @@ public final class ViewReader {
         Arrays.stream(aggregates)
             .noneMatch(
                 aggregate -> aggregate.accumulator().function == AggregateFunction.DECAYED_SUM);
-    needsIds = Arrays.stream(states).anyMatch(shared -> shared.state instanceof ListState);
     groupIndexes = new int[features.length];
     laneIndexes = new int[features.length];
     for (int column = 0; column < features.length; column++) {
@@ -129,16 +129,15 @@ public final class ViewReader {
           statesByIdentity.computeIfAbsent(
               view.getStateIdentity(feature),
               _ -> {
-                created.add(new SharedState(accumulator.createState(), feature));
+                created.add(
+                    new SharedState(
+                        accumulator.createState(),
+                        inputs.getFeatureInput(feature),
+                        view.getInputKey(feature)));
                 return created.getLast();
               });
     }
-    created.sort(Comparator.comparingLong(shared -> view.getInputKey(shared.feature)));
-    for (int index = 1; index < created.size(); index++) {
-      created.get(index).repeatsInput =
-          view.getInputKey(created.get(index).feature)
-              == view.getInputKey(created.get(index - 1).feature);
-    }
+    created.sort(Comparator.comparingLong(shared -> shared.inputKey));
     return created.toArray(SharedState[]::new);
   }
 
@@ -219,25 +218,31 @@ public final class ViewReader {
     for (SharedState shared : states) {
       shared.state.clear();
     }
-    int eventCount = 0;
-    boolean hasEvent = completeCount > 0 && rows.moveToPrevious();
+    if (completeCount == 0) {
+      length = row.finish();
+      return Outcome.COMPLETE;
+    }
+    long minMicros = startMicros[sortedColumns[completeCount - 1]];
+    EventBlock block = rows.readBlock(minMicros);
+    int position = 0;
+    int remainingCount = maxEventCount;
     for (int index = 0; index < completeCount; index++) {
       int column = sortedColumns[index];
       long windowStartMicros = startMicros[column];
-      for (; hasEvent; hasEvent = rows.moveToPrevious()) {
-        EventRows.Row stored = rows.getRow();
-        event.timeMicros = stored.getTimeMicros();
-        if (event.timeMicros < windowStartMicros) {
-          break;
-        } else if (eventCount++ == maxEventCount) {
+      while (position < block.eventCount && block.timesMicros[position] >= windowStartMicros) {
+        int end = block.findOlderEvent(position, windowStartMicros);
+        remainingCount -= end - position;
+        if (remainingCount < 0) {
           return Outcome.TOO_MANY_EVENTS;
-        } else if (!inputs.trySelect(stored)) {
+        } else if (!inputs.trySelectRange(block, position, end)) {
           return Outcome.UNREADABLE;
         }
-        if (needsIds) {
-          event.setIdentity(stored);
+        addEvents(block, position, end, windowStartMicros);
+        position = end;
+        if (position == block.eventCount) {
+          block = rows.readBlock(minMicros);
+          position = 0;
         }
-        addEvent(event.timeMicros);
       }
       if (summary == null) {
         statesByColumn[column].state.finish(readMicros, result);
@@ -253,14 +258,28 @@ public final class ViewReader {
     return Outcome.COMPLETE;
   }
 
-  private void addEvent(long timeMicros) {
+  /** Adds a range of events, of which {@code windowStartMicros} is the latest window start. */
+  private void addEvents(EventBlock block, int start, int end, long windowStartMicros) {
+    InputBatch batch = block.inputs;
+    SharedState previous = null;
     for (SharedState shared : states) {
-      if (!shared.repeatsInput) {
-        inputs.fillInput(shared.feature, event);
+      if (windowStartMicros < shared.startMicros) {
+        continue;
+      } else if (previous == null || previous.inputKey != shared.inputKey) {
+        shared.input.fillColumn(batch, start, end);
       }
-      if (timeMicros >= shared.startMicros) {
-        shared.state.add(event);
+      previous = shared;
+      if (!shared.state.tryAddColumn(batch)) {
+        addEventsSingly(shared, block, start, end);
       }
+    }
+  }
+
+  private void addEventsSingly(SharedState shared, EventBlock block, int start, int end) {
+    for (int index = start; index < end; index++) {
+      block.fillIdentity(index, event);
+      shared.state.add(
+          shared.input.fillEvent(block.inputs.rows, block.inputs.rowOffsets[index], event));
     }
   }
 

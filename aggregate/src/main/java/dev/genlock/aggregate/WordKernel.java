@@ -29,6 +29,14 @@ abstract class WordKernel {
     return subtractOneOfSeveral(words, offset, event);
   }
 
+  /**
+   * Adds the column of {@code batch}, which is valid and not empty, to the state at the start of
+   * {@code words}. Returns false if the function needs more of an event than its input.
+   */
+  boolean tryAddColumn(long[] words, InputBatch batch) {
+    return false;
+  }
+
   abstract void add(long[] words, int offset, Event event);
 
   abstract boolean subtractOneOfSeveral(long[] words, int offset, Event event);

@@ -25,6 +25,16 @@ final class WordState extends State {
   }
 
   @Override
+  boolean tryAddColumn(InputBatch batch) {
+    if (!accumulator.isValid(batch.maxMagnitude)
+        || (batch.inputCount > 0 && !kernel.tryAddColumn(words, batch))) {
+      return false;
+    }
+    eventCount += batch.inputCount;
+    return true;
+  }
+
+  @Override
   boolean subtractInput(Event event) {
     return kernel.subtract(words, 0, event);
   }

@@ -1,7 +1,10 @@
 package dev.genlock.store.events;
 
+import dev.genlock.aggregate.EventBlock;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.store.table.Table;
+import java.util.Arrays;
 
 /**
  * Decodes a <i>chunk</i>: up to {@link #MAX_EVENT_COUNT} events of one key, from newest to oldest.
@@ -16,7 +19,7 @@ import dev.genlock.store.table.Table;
  * </pre>
  */
 final class ChunkReader {
-  static final int MAX_EVENT_COUNT = 64;
+  static final int MAX_EVENT_COUNT = EventBlock.MAX_EVENT_COUNT;
   static final int HEADER_SIZE = 1;
 
   /** For each byte of bits, the word with 0xFF in the selected bytes. */
@@ -99,27 +102,76 @@ final class ChunkReader {
       return false;
     }
     remainingCount--;
-    byte[] input = chunk;
-    int maskOffset = position + 1;
-    int wordCount = input[position] & 0xFF;
-    if (wordCount == 0) {
-      wordCount = LittleEndian.getInt(input, maskOffset);
-      maskOffset += Integer.BYTES;
-    }
+    int wordCount = readWordCount();
     if (wordCount != event.wordCount) {
       event.resize(wordCount);
     }
-    byte[] words = event.bytes;
-    int offset = maskOffset + wordCount;
+    readWords(wordCount, event.bytes, 0, 0);
+    return true;
+  }
+
+  /**
+   * Fills {@code block} with the events of the newly opened chunk, without retractions, up to the
+   * first that precedes {@code minMicros}. No event can be read afterwards.
+   *
+   * @return the number of decoded events and retractions
+   */
+  int readBlock(long minMicros, EventBlock block) {
+    block.clear();
+    int decodedCount = 0;
+    int previousOffset = 0;
+    int offset = 0;
+    for (boolean isLast = false; decodedCount < remainingCount && !isLast; decodedCount++) {
+      int wordCount = readWordCount();
+      int end = offset + wordCount * Long.BYTES;
+      byte[] bytes = block.reserveBytes(end + Long.BYTES);
+      int previousLength = offset - previousOffset;
+      if (end - offset > previousLength) {
+        // The words that the previous event lacks count as zeros.
+        System.arraycopy(bytes, previousOffset, bytes, offset, previousLength);
+        Arrays.fill(bytes, offset + previousLength, end, (byte) 0);
+        previousOffset = offset;
+      }
+      readWords(wordCount, bytes, previousOffset, offset);
+      int rowOffset = offset + StoredEvent.ROW_OFFSET;
+      if (!RowHeader.isTombstone(bytes, rowOffset)) {
+        long timeMicros = RowHeader.getEventTimeMicros(bytes, rowOffset);
+        block.addEvent(
+            timeMicros,
+            rowOffset,
+            StoredEvent.getRowLength(bytes, offset),
+            StoredEvent.getIdLength(bytes, offset));
+        isLast = timeMicros < minMicros;
+      }
+      previousOffset = offset;
+      offset = end;
+    }
+    remainingCount = 0;
+    return decodedCount;
+  }
+
+  private int readWordCount() {
+    int wordCount = chunk[position++] & 0xFF;
+    if (wordCount == 0) {
+      wordCount = LittleEndian.getInt(chunk, position);
+      position += Integer.BYTES;
+    }
+    return wordCount;
+  }
+
+  /** Decodes an event to {@code offset}. The previous one is at {@code previousOffset}. */
+  private void readWords(int wordCount, byte[] words, int previousOffset, int offset) {
+    byte[] input = chunk;
+    int maskOffset = position;
+    int inputOffset = maskOffset + wordCount;
     for (int index = 0; index < wordCount; index++) {
       int bits = input[maskOffset + index] & 0xFF;
-      long difference = Long.expand(LittleEndian.getLong(input, offset), BYTE_MASKS[bits]);
-      int wordOffset = index * Long.BYTES;
-      LittleEndian.putLong(words, wordOffset, LittleEndian.getLong(words, wordOffset) ^ difference);
-      offset += Integer.bitCount(bits);
+      long difference = Long.expand(LittleEndian.getLong(input, inputOffset), BYTE_MASKS[bits]);
+      long previous = LittleEndian.getLong(words, previousOffset + index * Long.BYTES);
+      LittleEndian.putLong(words, offset + index * Long.BYTES, previous ^ difference);
+      inputOffset += Integer.bitCount(bits);
     }
-    position = offset;
-    return true;
+    position = inputOffset;
   }
 
   /** Returns whether the chunk has the event, which is then the current one. */

@@ -1,5 +1,6 @@
 package dev.genlock.store.events;
 
+import dev.genlock.aggregate.EventBlock;
 import dev.genlock.aggregate.EventRows;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ final class KeyCursor implements EventRows {
   long decodedRowCount;
 
   private final ChunkIndex index = new ChunkIndex();
+  private @Nullable EventBlock block;
   private @Nullable LargeKey key;
 
   private boolean includesRecord;
@@ -78,14 +80,21 @@ final class KeyCursor implements EventRows {
           end = null;
           return true;
         }
-      } else if (key == null
-          || hasLostChunk
-          || (chunk != null && chunk.followsFloor(EventIdentity.MIN))) {
+      } else if (!tryLoadPreviousChunk()) {
         return false;
-      } else {
-        loadPreviousChunk(key);
       }
     }
+  }
+
+  @Override
+  public EventBlock readBlock(long minMicros) {
+    if (block == null) {
+      block = new EventBlock();
+    }
+    do {
+      decodedRowCount += reader.readBlock(minMicros, block);
+    } while (block.isEmpty() && tryLoadPreviousChunk());
+    return block;
   }
 
   @Override
@@ -93,7 +102,13 @@ final class KeyCursor implements EventRows {
     return reader.event;
   }
 
-  private void loadPreviousChunk(LargeKey largeKey) {
+  private boolean tryLoadPreviousChunk() {
+    LargeKey largeKey = key;
+    if (largeKey == null
+        || hasLostChunk
+        || (chunk != null && chunk.followsFloor(EventIdentity.MIN))) {
+      return false;
+    }
     chunk =
         chunk == null
             ? index.findChunk(
@@ -103,5 +118,6 @@ final class KeyCursor implements EventRows {
       hasLostChunk = true;
       reader.open(0);
     }
+    return !hasLostChunk;
   }
 }

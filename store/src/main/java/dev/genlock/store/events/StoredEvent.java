@@ -10,7 +10,7 @@ import java.util.Arrays;
  * the row, the id, and zeros to the end of the buffer.
  */
 final class StoredEvent implements EventRows.Row {
-  private static final int ROW_OFFSET = Integer.BYTES;
+  static final int ROW_OFFSET = Integer.BYTES;
 
   byte[] bytes = new byte[128];
   int wordCount;
@@ -71,7 +71,11 @@ final class StoredEvent implements EventRows.Row {
 
   @Override
   public int getRowLength() {
-    return LittleEndian.getInt(bytes, 0) >>> Byte.SIZE;
+    return getRowLength(bytes, 0);
+  }
+
+  static int getRowLength(byte[] words, int offset) {
+    return LittleEndian.getInt(words, offset) >>> Byte.SIZE;
   }
 
   @Override
@@ -81,7 +85,11 @@ final class StoredEvent implements EventRows.Row {
 
   @Override
   public int getIdLength() {
-    return bytes[0] & 0xFF;
+    return getIdLength(bytes, 0);
+  }
+
+  static int getIdLength(byte[] words, int offset) {
+    return words[offset] & 0xFF;
   }
 
   @Override
