@@ -1,6 +1,7 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
@@ -8,7 +9,9 @@ import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.store.events.EventTable;
 import dev.genlock.store.lease.Lease;
+import dev.genlock.store.lease.Watermarks;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
@@ -30,7 +33,8 @@ import java.util.stream.IntStream;
 /**
  * The generated shards, route and requests of a {@link JitWarmup}. They take each common branch of
  * the read path, because compiled code is discarded when it meets a branch that its profile lacks:
- * large, small and empty tables, absent and pending rows, and short and long requests.
+ * large, small and empty tables, absent and pending rows, short and long requests, and aggregates
+ * with and without a summary.
  */
 final class WarmupData {
   private static final long ROUTE_ID = -1;
@@ -40,6 +44,15 @@ final class WarmupData {
   /** The keys of each view. The first has several index segments, and the last has no row. */
   private static final int[] KEY_COUNTS = {16_000, 1_000, 300, 0};
 
+  /** The aggregate view follows the plain ones. */
+  private static final int AGGREGATE_INDEX = KEY_COUNTS.length;
+
+  private static final int VIEW_COUNT = AGGREGATE_INDEX + 1;
+
+  /** Every so many of the hot keys have more events than a chunk, and get further ones. */
+  private static final int KEYS_PER_LARGE_KEY = 8;
+
+  private static final int ENTRIES_PER_SUMMARY_UPDATE = 64;
   private static final int HOT_KEY_COUNT = 400;
   private static final int ROWS_PER_ENTRY = 16;
   private static final long LEASE_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -49,12 +62,13 @@ final class WarmupData {
   private final LogEntry[] pendingEntries = new LogEntry[SHARD_COUNT];
   private final byte[] key = new byte[Long.BYTES];
   private final WarmupRows sample = new WarmupRows(random);
+  private final WarmupEvents events = new WarmupEvents(random);
 
   WarmupData(TableFactory memory) {
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
       LogEntry.Content content = createContent();
       shards[shardIndex] = new ShardState(shardIndex, memory, null, random, false);
-      for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
+      for (int viewIndex = 0; viewIndex < VIEW_COUNT; viewIndex++) {
         int viewId = getViewId(viewIndex);
         for (Kind kind : List.of(Kind.START_VIEW, Kind.COMPLETE_VIEW)) {
           content
@@ -71,6 +85,10 @@ final class WarmupData {
           }
         }
       }
+      for (int keyIndex = 0; keyIndex < HOT_KEY_COUNT; keyIndex++) {
+        int eventCount = keyIndex % KEYS_PER_LARGE_KEY == 0 ? 80 : random.nextInt(16);
+        appendEvents(content.backfillRows(), shardIndex, keyIndex, eventCount, true);
+      }
       shards[shardIndex].apply(createEntry(content));
       pendingEntries[shardIndex] = createEntry(createContent());
     }
@@ -79,17 +97,19 @@ final class WarmupData {
   ServingView createView(long nowNanos) {
     ServingRoute route =
         new ServingRoute(
-            IntStream.range(0, KEY_COUNTS.length)
+            IntStream.range(0, VIEW_COUNT)
                 .mapToObj(
                     i -> new ServingRoute.View(getViewId(i), getSourceId(i), 0, BACKFILL_EPOCH))
                 .toList(),
             Map.of(),
-            _ -> sample.transform,
+            viewId -> viewId == getViewId(AGGREGATE_INDEX) ? events.transform : sample.transform,
             Principal.RouteRoles.of("warmup", "warmup"),
             new AtomicLong());
     long deadlineNanos = nowNanos + LEASE_NANOS;
+    Watermark watermark = new Watermark(getSourceId(AGGREGATE_INDEX), 0, WarmupEvents.START_MICROS);
     return new ServingView(
-        new Lease(1, deadlineNanos, deadlineNanos, nowNanos, 0, 0),
+        new Lease(1, deadlineNanos, deadlineNanos, nowNanos, WarmupEvents.START_MICROS, 0)
+            .withWatermarks(new Watermarks(List.of(watermark))),
         ServingRoutes.EMPTY.withChanges(Map.of(ROUTE_ID, route)),
         new ShardState[][] {shards});
   }
@@ -103,6 +123,16 @@ final class WarmupData {
       if (selectKey(random.nextInt(HOT_KEY_COUNT)) == shardIndex) {
         appendRow(content.sourceRows(), getSourceId(random.nextInt(KEY_COUNTS.length - 1)));
       }
+    }
+    int largeKeyIndex = random.nextInt(HOT_KEY_COUNT / KEYS_PER_LARGE_KEY) * KEYS_PER_LARGE_KEY;
+    appendEvents(
+        content.sourceRows(), shardIndex, largeKeyIndex, random.nextInt(4), random.nextInt(8) == 0);
+    if (random.nextInt(ENTRIES_PER_SUMMARY_UPDATE) == 0) {
+      events.updateSummaries(
+          Arrays.stream(shards)
+              .map(shard -> shard.findRows(getSourceId(AGGREGATE_INDEX)))
+              .map(EventTable.class::cast)
+              .toList());
     }
     pendingEntries[shardIndex] = createEntry(content);
     PendingKeys keys = PendingKeys.collect(List.of(pendingEntries[shardIndex]));
@@ -123,11 +153,14 @@ final class WarmupData {
       int keyCount = random.nextInt(64) == 0 ? 50 : 1;
       frame.putShort((short) viewCount).putShort((short) keyCount);
       for (int i = 0; i < viewCount; i++) {
-        frame.put((byte) random.nextInt(KEY_COUNTS.length));
+        int viewIndex = random.nextInt(VIEW_COUNT);
+        int featureCount =
+            (viewIndex == AGGREGATE_INDEX ? WarmupEvents.FEATURES : WarmupRows.FEATURES).size();
+        frame.put((byte) viewIndex);
         if (random.nextInt(4) == 0) {
           frame.put((byte) 0);
         } else {
-          frame.put((byte) 1).putLong(1 | 1L << random.nextInt(WarmupRows.FEATURES.size()));
+          frame.put((byte) 1).putLong(1 | 1L << random.nextInt(featureCount));
         }
       }
       for (int i = 0; i < keyCount; i++) {
@@ -149,12 +182,20 @@ final class WarmupData {
     block.append(tableId, key, 0, key.length, row, 0, row.length);
   }
 
+  /** Appends nothing if the key belongs to another shard. */
+  private void appendEvents(
+      RowBlockWriter block, int shardIndex, int keyIndex, int eventCount, boolean areLate) {
+    for (int count = selectKey(keyIndex) == shardIndex ? eventCount : 0; count > 0; count--) {
+      events.appendEvent(block, getSourceId(AGGREGATE_INDEX), key, areLate);
+    }
+  }
+
   private static int getSourceId(int viewIndex) {
     return 1 + viewIndex;
   }
 
   private static int getViewId(int viewIndex) {
-    return getSourceId(viewIndex) + KEY_COUNTS.length;
+    return getSourceId(viewIndex) + VIEW_COUNT;
   }
 
   private static LogEntry.Content createContent() {
