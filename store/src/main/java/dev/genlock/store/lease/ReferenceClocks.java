@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class ReferenceClocks {
   private static final Logger LOG = LoggerFactory.getLogger(ReferenceClocks.class);
 
-  private static final long MIN_QUERY_INTERVAL_NANOS = 50_000_000;
+  /** An interval widens by 4% of this, and reads of an entry's rows are held for its width. */
+  private static final long MIN_QUERY_INTERVAL_NANOS = 10_000_000;
 
   /** One registry process thus answers at most about 4,000 queries a second. */
   private static final long QUERY_INTERVAL_PER_NODE_NANOS = 250_000;
