@@ -108,11 +108,21 @@ final class EntryVisibility {
 
   /** Returns whether the timer applies the whole log sooner than a query could. */
   boolean isApplyImminent() {
+    return isAppliedWithinHold(context.loop.getNanoTime());
+  }
+
+  /** Returns whether {@link #isApplyImminent} holds from the end of the hiding on. */
+  boolean isAppliedAfterHiding() {
+    Long endNanos = findScheduledEndNanos();
+    return endNanos != null && isAppliedWithinHold(endNanos - context.loop.getSuspendedNanos());
+  }
+
+  private boolean isAppliedWithinHold(long startNanos) {
     Schedule decision = findDecision();
     return decision != null
         && decision.index() == log.getLastIndex()
         && timer != null
-        && dueNanos - context.loop.getNanoTime() < MAX_HOLD_NANOS;
+        && dueNanos - startNanos < MAX_HOLD_NANOS;
   }
 
   /** Returns the log's {@code keys} with this knowledge. */

@@ -342,11 +342,14 @@ public final class ShardReplica {
     endRole(term, "");
     visibility.close();
     readBarrier.failAll();
+    state.getDueApply().setExpected(false);
     log.clear();
   }
 
   void tick(Set<String> suspects) {
     readBarrier.tick();
+    // An expected apply does not happen if a snapshot has replaced the log.
+    state.getDueApply().notifyListeners();
     // A recovery must not end before the state of the recovery replica is on disk.
     if (!log.needsFirstCheckpoint()
         && !(role instanceof ColdRecovery && log.getStoredIndex() < log.getLastIndex())) {
@@ -417,6 +420,9 @@ public final class ShardReplica {
 
   /** Applies the entries up to {@code index}, which must match the primary's log. */
   void commit(long index) {
+    if (index > log.getCommitIndex()) {
+      state.getDueApply().setExpected(true);
+    }
     log.commit(index);
     handleLogChange();
   }
@@ -458,6 +464,7 @@ public final class ShardReplica {
         isUndecidedPrimary()
             ? PendingKeys.NONE
             : visibility.describeKeys(log.collectPendingKeys()));
+    state.getDueApply().setExpected(visibility.isAppliedAfterHiding());
   }
 
   /** Returns whether no replica has applied more than this one, as long as it is a reader. */

@@ -84,7 +84,8 @@ public final class ClientService {
     ReadQueue reads =
         readQueues.computeIfAbsent(
             connection.getLoop(),
-            readLoop -> new ReadQueue(readLoop, createExecutor(readLoop), this::getView));
+            readLoop ->
+                new ReadQueue(readLoop, createExecutor(readLoop), deferredReads, this::getView));
     return new ClientConnection(connection, reads, this);
   }
 

@@ -56,7 +56,10 @@ final class DeferredReads {
     services.forEach(service -> voterQueues.put(service, new VoterReadQueue(service.getLoop())));
   }
 
-  /** Reserves space for a request, which must then be passed to {@link #submit}. Thread-safe. */
+  /**
+   * Reserves space for a request, which must then be passed to {@link #submit} or {@link #endHold}.
+   * Thread-safe.
+   */
   boolean tryReserve(int requestLength) {
     if (waitingBytes.get() > MAX_WAITING_BYTES) {
       return false;
@@ -64,6 +67,17 @@ final class DeferredReads {
     waitingBytes.addAndGet(requestLength + OVERHEAD_BYTES);
     metrics.deferredReads.increment();
     return true;
+  }
+
+  /** Frees the space of a request that has waited in {@link HeldReads}. Thread-safe. */
+  void endHold(int requestLength, long holdNanos) {
+    waitingBytes.addAndGet(-requestLength - OVERHEAD_BYTES);
+    recordHold(holdNanos);
+  }
+
+  private void recordHold(long holdNanos) {
+    metrics.heldReads.increment();
+    metrics.holdSeconds.increment(holdNanos / 1e9);
   }
 
   /** Answers {@code request} on the loop of {@code blockedShard}, if any. Thread-safe. */
@@ -207,8 +221,7 @@ final class DeferredReads {
       if (--remainingShardCount > 0) {
         return;
       }
-      metrics.heldReads.increment();
-      metrics.holdSeconds.increment((owner.getLoop().getNanoTime() - startNanos) / 1e9);
+      recordHold(owner.getLoop().getNanoTime() - startNanos);
       if (hasTimedOut) {
         sendError();
       } else {

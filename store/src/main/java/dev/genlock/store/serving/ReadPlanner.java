@@ -300,7 +300,8 @@ final class ReadPlanner {
           schedule != null
               && delayCheck.holdsRow(schedule, shard, sourceId, hashes[key], isCaughtUp);
       skipped[lookup++] = isPending;
-      if (isHeld || (isPending && (!skips || pending.holdsReads()))) {
+      if (isHeld
+          || (isPending && (!skips || pending.holdsReads() || shard.getDueApply().isDue()))) {
         blockedShards.add(shard);
       }
     }

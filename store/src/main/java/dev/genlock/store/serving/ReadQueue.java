@@ -2,7 +2,10 @@ package dev.genlock.store.serving;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.state.ShardState;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,25 +29,47 @@ final class ReadQueue {
   private final int[] offsets = new int[senders.length + 1];
   private final int[] plannedRequests = new int[senders.length];
   private final PostponedReads postponedReads;
+  private final HeldReads heldReads;
   private int requestCount;
   private long firstReceivedNanos;
+
+  /** How often the queued requests have been in {@link #heldReads}. */
+  private int holdCount;
+
   private boolean passEndScheduled;
 
-  ReadQueue(EventLoop loop, ReadExecutor executor, Supplier<ServingView> currentView) {
+  ReadQueue(
+      EventLoop loop,
+      ReadExecutor executor,
+      DeferredReads deferredReads,
+      Supplier<ServingView> currentView) {
     this.loop = loop;
     this.executor = executor;
     this.currentView = currentView;
     postponedReads =
         new PostponedReads(loop, executor.scanBudget, this::answerPostponed, this::refusePostponed);
+    heldReads = new HeldReads(loop, deferredReads, this::answerHeldReads);
   }
 
   void add(ClientConnection sender, byte[] frame, int offset, int length) {
-    if (requestCount == senders.length || length > BUFFER_BYTES - offsets[requestCount]) {
-      answerRequests(buffer);
-    }
+    makeRoom(length);
     if (requestCount == 0) {
       firstReceivedNanos = loop.getNanoTime();
     }
+    enqueueRequest(sender, frame, offset, length);
+    if (!passEndScheduled) {
+      passEndScheduled = true;
+      loop.execute(endPass);
+    }
+  }
+
+  private void makeRoom(int length) {
+    if (requestCount == senders.length || length > BUFFER_BYTES - offsets[requestCount]) {
+      answerRequests(buffer);
+    }
+  }
+
+  private void enqueueRequest(ClientConnection sender, byte[] frame, int offset, int length) {
     if (length > BUFFER_BYTES) {
       answerAlone(sender, frame, offset, length);
       return;
@@ -52,10 +77,6 @@ final class ReadQueue {
     senders[requestCount++] = sender;
     System.arraycopy(frame, offset, buffer, offsets[requestCount - 1], length);
     offsets[requestCount] = offsets[requestCount - 1] + length;
-    if (!passEndScheduled) {
-      passEndScheduled = true;
-      loop.execute(endPass);
-    }
   }
 
   private void endPass() {
@@ -75,6 +96,7 @@ final class ReadQueue {
       Arrays.fill(senders, 0, requestCount, null);
       requestCount = 0;
       offsets[0] = 0;
+      holdCount = 0;
     }
   }
 
@@ -126,6 +148,20 @@ final class ReadQueue {
         read.sender().directSink);
   }
 
+  /** Only reads that arrived together share a batch, so each reply has its own service time. */
+  private void answerHeldReads(List<HeldReads.Read> reads) {
+    for (HeldReads.Read read : reads) {
+      if (read.receivedNanos() != firstReceivedNanos || read.holdCount() != holdCount) {
+        answerRequests(buffer);
+      }
+      makeRoom(read.request().length);
+      firstReceivedNanos = read.receivedNanos();
+      holdCount = read.holdCount();
+      enqueueRequest(read.sender(), read.request(), 0, read.request().length);
+    }
+    answerRequests(buffer);
+  }
+
   /** The queue must be empty. */
   private void answerAlone(ClientConnection sender, byte[] frame, int offset, int length) {
     senders[requestCount++] = sender;
@@ -138,11 +174,24 @@ final class ReadQueue {
     ReadPlanner planner = executor.planner;
     for (int i = 0; i < planner.requestCount; i++) {
       ReadPlanner.Plan plan = planner.checkRequest(i, _ -> false);
-      if (plan != ReadPlanner.Plan.PLANNED) {
-        int index = plannedRequests[i];
+      int index = plannedRequests[i];
+      if (plan != ReadPlanner.Plan.PLANNED
+          && !(plan == ReadPlanner.Plan.BLOCKED && tryHoldRequest(frames, index))) {
         Objects.requireNonNull(senders[index])
             .deferOrRefuse(view, plan, frames, offsets[index], offsets[index + 1] - offsets[index]);
       }
     }
+  }
+
+  private boolean tryHoldRequest(byte[] frames, int index) {
+    List<ShardState> blockedShards = executor.planner.getBlockedShards();
+    return HeldReads.mayHold(blockedShards, holdCount)
+        && heldReads.tryAddRead(
+            new HeldReads.Read(
+                Objects.requireNonNull(senders[index]),
+                Arrays.copyOfRange(frames, offsets[index], offsets[index + 1]),
+                firstReceivedNanos,
+                holdCount + 1,
+                new ArrayList<>(blockedShards)));
   }
 }

@@ -122,7 +122,11 @@ public final class PendingKeys {
     return this != NONE
         && (hasElement(combine(sourceId, keyHash))
             || (switchedTableIds != null && switchedTableIds.get(sourceId)))
-        && (hiding == null || hiding.clock.getLeaseNanoTime() - hiding.endNanos >= 0);
+        && !isHidden();
+  }
+
+  boolean isHidden() {
+    return hiding != null && hiding.clock.getLeaseNanoTime() - hiding.endNanos < 0;
   }
 
   /** {@code element} is a result of {@link #combine}. */

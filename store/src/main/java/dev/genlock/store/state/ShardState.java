@@ -56,6 +56,7 @@ public final class ShardState {
   private final TableDirectory completeViews = new TableDirectory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
   private final ReadSamples readSamples = new ReadSamples();
+  private final DueApply dueApply = new DueApply(this::getPendingKeys);
   private final LongAdder readKeyCount = new LongAdder();
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private final AtomicInteger pinCount = new AtomicInteger();
@@ -160,6 +161,11 @@ public final class ShardState {
   /** Thread-safe. */
   public PendingKeys getPendingKeys() {
     return pendingKeys;
+  }
+
+  /** Thread-safe. */
+  public DueApply getDueApply() {
+    return dueApply;
   }
 
   /** Lets another loop read pending rows until {@link #unpinRows}: none is overwritten in place. */
