@@ -19,6 +19,7 @@ public final class EventInputs {
       ThreadLocal.withInitial(ViewProjector::createScratch);
 
   private final int tag;
+  private final int usedSlotBytes;
 
   /** By feature. */
   private final FeatureInput[] featureInputs;
@@ -33,6 +34,10 @@ public final class EventInputs {
   private EventInputs(
       ViewAggregator view, RowLayout layout, int[] columns, @Nullable ViewProjector projector) {
     tag = layout.getTag();
+    usedSlotBytes =
+        projector == null
+            ? layout.getSlotOffset(Arrays.stream(columns).max().orElseThrow() + 1)
+            : EventRows.ALL_BYTES;
     this.projector = projector;
     featureInputs = new FeatureInput[view.getOutputLayout().getColumnCount()];
     for (int feature = 0; feature < featureInputs.length; feature++) {
@@ -147,6 +152,11 @@ public final class EventInputs {
 
   private static byte[] growRows(byte[] rows) {
     return Arrays.copyOf(rows, 2 * rows.length + 64);
+  }
+
+  /** Returns the length of a stored row's prefix that holds the slots of all inputs. */
+  int getUsedSlotBytes() {
+    return usedSlotBytes;
   }
 
   FeatureInput getFeatureInput(int featureIndex) {

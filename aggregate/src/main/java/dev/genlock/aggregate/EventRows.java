@@ -5,6 +5,9 @@ package dev.genlock.aggregate;
  * unsigned bytes of the id. It skips retractions.
  */
 public interface EventRows {
+  /** Exceeds the size of any row with its id. */
+  int ALL_BYTES = 1 << 30;
+
   /** A source row with its derived columns, and the id in its event key. */
   interface Row {
     /** Returns the array that holds the row and the id, and at least 8 bytes after them. */
@@ -38,6 +41,7 @@ public interface EventRows {
    * other calls of this method may precede it. The block is valid until the next call.
    *
    * @param minMicros the caller reads no further block once it has met an event before this time
+   * @param usedRowBytes the bytes of an event after so many, including its id, may be undefined
    */
-  EventBlock readBlock(long minMicros);
+  EventBlock readBlock(long minMicros, int usedRowBytes);
 }

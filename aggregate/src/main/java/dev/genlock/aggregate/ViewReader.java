@@ -64,6 +64,9 @@ public final class ViewReader {
   private final Event event = new Event();
   private final SharedState[] states;
 
+  /** See {@link EventRows#readBlock}. */
+  private final int usedRowBytes;
+
   /** False if a result changes between two steps of its window. */
   private final boolean isCacheable;
 
@@ -110,6 +113,11 @@ public final class ViewReader {
         Arrays.stream(aggregates)
             .noneMatch(
                 aggregate -> aggregate.accumulator().function == AggregateFunction.DECAYED_SUM);
+    // A kernel needs neither the ids nor the bytes of variable-length values.
+    usedRowBytes =
+        Arrays.stream(states).allMatch(shared -> shared.state instanceof WordState)
+            ? inputs.getUsedSlotBytes()
+            : EventRows.ALL_BYTES;
     groupIndexes = new int[features.length];
     laneIndexes = new int[features.length];
     for (int column = 0; column < features.length; column++) {
@@ -223,7 +231,7 @@ public final class ViewReader {
       return Outcome.COMPLETE;
     }
     long minMicros = startMicros[sortedColumns[completeCount - 1]];
-    EventBlock block = rows.readBlock(minMicros);
+    EventBlock block = rows.readBlock(minMicros, usedRowBytes);
     int position = 0;
     int remainingCount = maxEventCount;
     for (int index = 0; index < completeCount; index++) {
@@ -240,7 +248,7 @@ public final class ViewReader {
         addEvents(block, position, end, windowStartMicros);
         position = end;
         if (position == block.eventCount) {
-          block = rows.readBlock(minMicros);
+          block = rows.readBlock(minMicros, usedRowBytes);
           position = 0;
         }
       }

@@ -45,18 +45,23 @@ public final class AggregateReads {
     reader.setTimes(readMicros, watermark.watermarkMicros(), watermark.completeSinceMicros());
 
     ChunkReader record = cursor.reader;
-    if (recordLength > 0) {
-      lookups.copyRange(lookup, 0, recordLength, record.reserve(recordLength));
-    }
-    record.open(Math.max(0, recordLength));
     long firstRowCount = cursor.decodedRowCount;
+    boolean isLarge = KeyReference.tryCopy(lookups, lookup, recordLength, record.chunk);
+    LargeKey largeKey = isLarge ? largeKeys.findKey(record.chunk, key, keyOffset, keyLength) : null;
     Outcome outcome;
-    if (record.isHead()) {
-      LargeKey largeKey = largeKeys.findKey(record.chunk, key, keyOffset, keyLength);
-      outcome =
-          largeKey == null ? Outcome.BUSY : readLargeKey(largeKey, selection.transform(), reader);
+    if (isLarge && largeKey == null) {
+      outcome = Outcome.BUSY;
+    } else if (largeKey != null && tryReadCache(largeKey, selection.transform(), reader)) {
+      outcome = Outcome.COMPLETE;
     } else {
-      outcome = scanKey(null, reader);
+      if (recordLength > 0) {
+        lookups.copyRange(lookup, 0, recordLength, record.reserve(recordLength));
+      }
+      record.open(Math.max(0, recordLength));
+      outcome =
+          largeKey == null
+              ? scanKey(null, reader)
+              : readLargeKey(largeKey, selection.transform(), reader);
     }
     updateCount += (cursor.decodedRowCount - firstRowCount) * reader.getStateCount();
     isSummaryMissing = outcome == Outcome.TOO_MANY_EVENTS;
@@ -85,17 +90,19 @@ public final class AggregateReads {
     return reader;
   }
 
-  /** Reads {@code key}, whose record is open in the cursor. */
-  private Outcome readLargeKey(LargeKey key, ViewTransform view, ViewReader reader) {
+  /** Needs only the {@link KeyReference} of {@code key} in the cursor, and not its head. */
+  private boolean tryReadCache(LargeKey key, ViewTransform view, ViewReader reader) {
     KeySummary summary = key.findSummary(view);
     CachedRow cached = summary == null ? null : summary.cachedRow;
     if (summary != null && !summary.wasRead) {
       summary.wasRead = true;
     }
-    if (cached != null
-        && reader.tryReadCache(cached, KeyReference.getVersion(cursor.reader.chunk))) {
-      return Outcome.COMPLETE;
-    }
+    return cached != null
+        && reader.tryReadCache(cached, KeyReference.getVersion(cursor.reader.chunk));
+  }
+
+  /** Reads {@code key}, whose record is open in the cursor. */
+  private Outcome readLargeKey(LargeKey key, ViewTransform view, ViewReader reader) {
     // A write overlaps only a read that began before the key was pending, so retries are rare.
     for (int attempt = 1; ; attempt++) {
       Outcome outcome =

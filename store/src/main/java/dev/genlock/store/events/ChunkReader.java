@@ -106,7 +106,7 @@ final class ChunkReader {
     if (wordCount != event.wordCount) {
       event.resize(wordCount);
     }
-    readWords(wordCount, event.bytes, 0, 0);
+    readWords(wordCount, wordCount, event.bytes, 0, 0);
     return true;
   }
 
@@ -114,16 +114,19 @@ final class ChunkReader {
    * Fills {@code block} with the events of the newly opened chunk, without retractions, up to the
    * first that precedes {@code minMicros}. No event can be read afterwards.
    *
+   * @param usedRowBytes only the words that hold so many bytes of each row are decoded
    * @return the number of decoded events and retractions
    */
-  int readBlock(long minMicros, EventBlock block) {
+  int readBlock(long minMicros, int usedRowBytes, EventBlock block) {
     block.clear();
+    int maxWordCount = Math.ceilDiv(StoredEvent.ROW_OFFSET + usedRowBytes, Long.BYTES);
     int decodedCount = 0;
     int previousOffset = 0;
     int offset = 0;
     for (boolean isLast = false; decodedCount < remainingCount && !isLast; decodedCount++) {
       int wordCount = readWordCount();
-      int end = offset + wordCount * Long.BYTES;
+      int usedCount = Math.min(wordCount, maxWordCount);
+      int end = offset + usedCount * Long.BYTES;
       byte[] bytes = block.reserveBytes(end + Long.BYTES);
       int previousLength = offset - previousOffset;
       if (end - offset > previousLength) {
@@ -132,7 +135,7 @@ final class ChunkReader {
         Arrays.fill(bytes, offset + previousLength, end, (byte) 0);
         previousOffset = offset;
       }
-      readWords(wordCount, bytes, previousOffset, offset);
+      readWords(wordCount, usedCount, bytes, previousOffset, offset);
       int rowOffset = offset + StoredEvent.ROW_OFFSET;
       if (!RowHeader.isTombstone(bytes, rowOffset)) {
         long timeMicros = RowHeader.getEventTimeMicros(bytes, rowOffset);
@@ -159,19 +162,29 @@ final class ChunkReader {
     return wordCount;
   }
 
-  /** Decodes an event to {@code offset}. The previous one is at {@code previousOffset}. */
-  private void readWords(int wordCount, byte[] words, int previousOffset, int offset) {
+  /**
+   * Decodes the first {@code usedCount} words of an event to {@code offset}, and skips the others.
+   * The previous event is at {@code previousOffset}.
+   */
+  private void readWords(
+      int wordCount, int usedCount, byte[] words, int previousOffset, int offset) {
     byte[] input = chunk;
     int maskOffset = position;
     int inputOffset = maskOffset + wordCount;
-    for (int index = 0; index < wordCount; index++) {
+    for (int index = 0; index < usedCount; index++) {
       int bits = input[maskOffset + index] & 0xFF;
       long difference = Long.expand(LittleEndian.getLong(input, inputOffset), BYTE_MASKS[bits]);
       long previous = LittleEndian.getLong(words, previousOffset + index * Long.BYTES);
       LittleEndian.putLong(words, offset + index * Long.BYTES, previous ^ difference);
       inputOffset += Integer.bitCount(bits);
     }
-    position = inputOffset;
+    int index = usedCount;
+    for (; index + Long.BYTES <= wordCount; index += Long.BYTES) {
+      inputOffset += Long.bitCount(LittleEndian.getLong(input, maskOffset + index));
+    }
+    long lastMasks = LittleEndian.getLong(input, maskOffset + index);
+    position =
+        inputOffset + Long.bitCount(lastMasks & ((1L << (wordCount - index) * Byte.SIZE) - 1));
   }
 
   /** Returns whether the chunk has the event, which is then the current one. */

@@ -87,12 +87,12 @@ final class KeyCursor implements EventRows {
   }
 
   @Override
-  public EventBlock readBlock(long minMicros) {
+  public EventBlock readBlock(long minMicros, int usedRowBytes) {
     if (block == null) {
       block = new EventBlock();
     }
     do {
-      decodedRowCount += reader.readBlock(minMicros, block);
+      decodedRowCount += reader.readBlock(minMicros, usedRowBytes, block);
     } while (block.isEmpty() && tryLoadPreviousChunk());
     return block;
   }

@@ -1,6 +1,7 @@
 package dev.genlock.store.events;
 
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.store.table.LookupBatch;
 
 /**
  * The start of the record of a {@link LargeKey}. A chunk follows it, which is the key's
@@ -33,6 +34,17 @@ final class KeyReference {
   /** {@code record} must have the first byte of a record of {@code length} bytes. */
   static boolean isPresent(byte[] record, int length) {
     return length > SIZE && record[0] == 0;
+  }
+
+  /**
+   * Returns whether the record of a lookup has a reference, which is then in {@code output}. {@link
+   * LookupBatch#findRow} gave {@code length}.
+   */
+  static boolean tryCopy(LookupBatch lookups, int lookup, int length, byte[] output) {
+    if (length > SIZE) {
+      lookups.copyRange(lookup, 0, SIZE, output);
+    }
+    return isPresent(output, length);
   }
 
   static void write(byte[] record, LargeKey key) {

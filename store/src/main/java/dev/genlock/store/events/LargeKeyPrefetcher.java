@@ -27,11 +27,7 @@ public final class LargeKeyPrefetcher {
 
   /** Adds the key of a lookup if it is large. {@link LookupBatch#findRow} gave {@code length}. */
   public void addLookup(LookupBatch lookups, int lookup, int length, LargeKeyIndex index) {
-    if (length <= KeyReference.SIZE) {
-      return;
-    }
-    lookups.copyRange(lookup, 0, KeyReference.SIZE, reference);
-    if (KeyReference.isPresent(reference, length)) {
+    if (KeyReference.tryCopy(lookups, lookup, length, reference)) {
       addReference(reference, index);
     }
   }

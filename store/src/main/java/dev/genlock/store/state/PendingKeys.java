@@ -108,9 +108,12 @@ public final class PendingKeys {
     return entries;
   }
 
-  /** Returns false only if {@link #contains} is false for the key in every source. */
+  /**
+   * Returns false only if {@link #contains} is false for the key in every source, and like it may
+   * read the clock.
+   */
   public boolean mayContain(long keyHash) {
-    return (keyFilter[getFilterIndex(keyFilter, keyHash)] & 1L << keyHash) != 0;
+    return (keyFilter[getFilterIndex(keyFilter, keyHash)] & 1L << keyHash) != 0 && !isHidden();
   }
 
   private static int getFilterIndex(long[] keyFilter, long keyHash) {
