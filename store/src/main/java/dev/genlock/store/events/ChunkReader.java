@@ -183,8 +183,8 @@ final class ChunkReader {
       inputOffset += Long.bitCount(LittleEndian.getLong(input, maskOffset + index));
     }
     long lastMasks = LittleEndian.getLong(input, maskOffset + index);
-    position =
-        inputOffset + Long.bitCount(lastMasks & ((1L << (wordCount - index) * Byte.SIZE) - 1));
+    int lastBitCount = (wordCount - index) * Byte.SIZE;
+    position = inputOffset + Long.bitCount(lastMasks & ((1L << lastBitCount) - 1));
   }
 
   /** Returns whether the chunk has the event, which is then the current one. */
