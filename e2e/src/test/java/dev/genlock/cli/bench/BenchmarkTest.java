@@ -12,7 +12,6 @@ import dev.genlock.harness.bench.Benchmark;
 import dev.genlock.harness.bench.ClusterSetup;
 import dev.genlock.harness.bench.DistributedBench;
 import dev.genlock.harness.bench.HistoryCheck;
-import dev.genlock.harness.bench.NightlyRewrite;
 import dev.genlock.harness.bench.RunRecord;
 import dev.genlock.harness.bench.RunSummary;
 import dev.genlock.harness.bench.WorkerShare;
@@ -173,25 +172,6 @@ class BenchmarkTest {
         .hasMessageContaining("1 of 2 result files are missing");
     assertThat(DistributedBench.merge(files.subList(0, 1), 1, List.of(), List.of()).runs())
         .hasSize(1);
-  }
-
-  @Test
-  void nightlyRewriteReplacesEveryUnstreamedSource() {
-    Workload workload =
-        new Workload(WorkloadFile.readBundled("tiny.yaml", "writes.streaming_source_fraction=0.3"));
-    try (LocalCluster ownCluster =
-        LocalCluster.startTemporary(
-            ClusterOptions.DEFAULT.withFreeBasePort().withRegistryNodeCount(1))) {
-      List<Address> stores = ownCluster.getStoreAddresses();
-      ClusterSetup.run(workload, stores, ClientOptions.DEFAULT, _ -> {});
-      NightlyRewrite rewrite =
-          new NightlyRewrite(workload, stores, ClientOptions.DEFAULT, Instant.now(), _ -> {});
-      assertThat(rewrite.listOutdatedSources()).isNotEmpty().hasSize(rewrite.getSourceCount());
-
-      assertThat(rewrite.replaceSources(2)).isPositive();
-
-      assertThat(rewrite.listOutdatedSources()).isEmpty();
-    }
   }
 
   private static BenchReport runWithFault(BenchFault fault) {

@@ -5,7 +5,7 @@ import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.RowEncoder;
 import dev.genlock.harness.workload.WorkloadView;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +38,13 @@ public final class InitialRows {
     void close();
   }
 
-  private record Task(WorkloadView view, int fromKey, int toKey, LongAdder rowCount) {}
+  private record Task(WorkloadView view, int fromKey, int toKey) {}
 
-  /** Writes every covered key at {@code eventTimeMicros}, and returns each view's row count. */
+  /**
+   * Writes every covered key at {@code eventTimeMicros}, and returns each view's row count.
+   *
+   * @param views the first views of a workload
+   */
   public static long[] writeAll(
       List<WorkloadView> views,
       long eventTimeMicros,
@@ -48,20 +52,19 @@ public final class InitialRows {
       Supplier<Sink> openSink,
       Consumer<String> progress) {
     ConcurrentLinkedQueue<Task> tasks = new ConcurrentLinkedQueue<>();
-    List<LongAdder> rowCounts = new ArrayList<>();
     for (WorkloadView view : views) {
-      LongAdder rowCount = new LongAdder();
-      rowCounts.add(rowCount);
       int keyCount = view.getEntity().spec().keyCount();
       for (int from = 0; from < keyCount; from += KEYS_PER_TASK) {
-        tasks.add(new Task(view, from, Math.min(keyCount, from + KEYS_PER_TASK), rowCount));
+        tasks.add(new Task(view, from, Math.min(keyCount, from + KEYS_PER_TASK)));
       }
     }
+    LongAdder[] rowCounts = new LongAdder[views.size()];
+    Arrays.setAll(rowCounts, index -> new LongAdder());
     Runnable runTasks =
         () -> {
           try (Sink sink = openSink.get()) {
             for (Task task; (task = tasks.poll()) != null; ) {
-              writeRows(task, eventTimeMicros, sink);
+              writeRows(task, eventTimeMicros, sink, rowCounts[task.view.getIndex()]);
             }
           } finally {
             // After a failure, the other threads stop too.
@@ -71,7 +74,7 @@ public final class InitialRows {
     long startNanos = System.nanoTime();
     Runnable report =
         () -> {
-          long rowCount = rowCounts.stream().mapToLong(LongAdder::sum).sum();
+          long rowCount = Stream.of(rowCounts).mapToLong(LongAdder::sum).sum();
           double seconds = (System.nanoTime() - startNanos) / 1e9;
           progress.accept(
               String.format(Locale.ROOT, "  %,d rows loaded in %.1f s", rowCount, seconds));
@@ -86,10 +89,10 @@ public final class InitialRows {
           .forEach(CompletableFuture::join);
     }
     report.run();
-    return rowCounts.stream().mapToLong(LongAdder::sum).toArray();
+    return Stream.of(rowCounts).mapToLong(LongAdder::sum).toArray();
   }
 
-  private static void writeRows(Task task, long eventTimeMicros, Sink sink) {
+  private static void writeRows(Task task, long eventTimeMicros, Sink sink, LongAdder rowCount) {
     RowEncoder encoder = sink.createEncoder(task.view);
     RowBlockWriter block = new RowBlockWriter();
     for (int key = task.fromKey; key < task.toKey; key++) {
@@ -98,7 +101,7 @@ public final class InitialRows {
       }
       if (block.size() >= BLOCK_BYTES || (key == task.toKey - 1 && block.size() > 0)) {
         sink.writeBlock(task.view, block);
-        task.rowCount.add(block.getRowCount());
+        rowCount.add(block.getRowCount());
         block.clear();
       }
     }

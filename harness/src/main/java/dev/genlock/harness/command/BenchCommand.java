@@ -58,7 +58,6 @@ import picocli.CommandLine.Spec;
       BenchCommand.Setup.class,
       BenchCommand.Worker.class,
       BenchCommand.Merge.class,
-      ReplaceCommand.class,
       EchoCommand.class,
       MonitorCommand.class
     })
