@@ -14,6 +14,7 @@ import dev.genlock.harness.bench.DistributedBench;
 import dev.genlock.harness.bench.HistoryCheck;
 import dev.genlock.harness.bench.RunRecord;
 import dev.genlock.harness.bench.RunSummary;
+import dev.genlock.harness.bench.Target;
 import dev.genlock.harness.bench.WorkerShare;
 import dev.genlock.harness.breakdown.TimeBreakdown;
 import dev.genlock.harness.echo.EchoServer;
@@ -22,17 +23,21 @@ import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadFile;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.protocol.transport.Network;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +132,13 @@ class BenchmarkTest {
         };
     Address echoAddress =
         new Address("127.0.0.1", ClusterOptions.DEFAULT.withFreeBasePort().basePort());
+    List<Target> echoes = new CopyOnWriteArrayList<>();
+    Function<Network, Target> createEcho =
+        network -> {
+          Target echo = new EchoTarget(WORKLOAD, Collections.nCopies(3, echoAddress), 2.5, network);
+          echoes.add(echo);
+          return echo;
+        };
     try (EchoServer _ = new EchoServer(echoAddress);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Future<?>> workers = new ArrayList<>();
@@ -138,7 +150,7 @@ class BenchmarkTest {
                   DistributedBench.runWorker(
                       WORKLOAD,
                       cluster.getStoreAddresses(),
-                      network -> new EchoTarget(WORKLOAD, List.of(echoAddress), network),
+                      createEcho,
                       share,
                       "machine-" + share.index(),
                       waitForAllWorkers,
@@ -166,6 +178,9 @@ class BenchmarkTest {
         .satisfies(
             run -> {
               assertThat(run.successFraction()).isEqualTo(1);
+              // A call has at most two vectors, and at least two messages.
+              assertThat(echoes.stream().mapToLong(Target::getReadMessageCount).sum())
+                  .isGreaterThan((long) (run.vectorsPerSecond() * run.measuredSeconds()));
               assertThat(run.writes().rowsPerSecond()).isPositive();
             });
     assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1), 0, List.of(), List.of()))

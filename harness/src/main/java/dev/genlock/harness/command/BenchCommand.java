@@ -242,6 +242,12 @@ public final class BenchCommand implements ToolCommand {
     private @Nullable Integer echoPort;
 
     @Option(
+        names = "--echo-messages",
+        paramLabel = "MEAN",
+        description = "The echo servers that one read waits for, on average. Default: 1.")
+    private double echoMessagesPerRead = 1;
+
+    @Option(
         names = "--start-time",
         paramLabel = "TIME",
         required = true,
@@ -279,7 +285,8 @@ public final class BenchCommand implements ToolCommand {
       int port = echoPort;
       List<Address> addresses =
           stores.stream().map(store -> new Address(store.host(), port)).toList();
-      return network -> new EchoTarget(workload, addresses, network);
+      EchoTarget.checkMessagesPerRead(echoMessagesPerRead, addresses.size());
+      return network -> new EchoTarget(workload, addresses, echoMessagesPerRead, network);
     }
   }
 

@@ -1,33 +1,29 @@
 package dev.genlock.harness.echo;
 
 import dev.genlock.client.ReadTiming;
-import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
-import dev.genlock.core.row.LittleEndian;
 import dev.genlock.harness.bench.CheckedRead;
 import dev.genlock.harness.bench.Target;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.serving.ReadFrames;
-import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.protocol.transport.FrameHandler;
-import dev.genlock.protocol.transport.Network;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** One client instance: one connection, and one message for each call. Used only on its loop. */
-final class EchoClient implements Target.ReadClient, Target.WriteClient, FrameHandler {
-  private final Network network;
-  private final Address address;
+/**
+ * One client instance. A read divides its bytes among {@code messagesPerRead} servers on average,
+ * and completes with the last reply. Used only on its loop.
+ */
+final class EchoClient implements Target.ReadClient, Target.WriteClient {
+  private final List<EchoConnection> connections;
+  private final double messagesPerRead;
   private final EventLoop loop;
   private final MessageSizes sizes;
   private final LongAdder readMessageCount;
-  private final ArrayDeque<CompletableFuture<Void>> pendingCalls = new ArrayDeque<>();
-  private @Nullable Connection connection;
-  private byte[] request = new byte[0];
 
   /** An echo has no queue, no second attempt and no work at the server. */
   private record RoundTrip(Address server, long startNanos, long endNanos) implements ReadTiming {
@@ -62,14 +58,41 @@ final class EchoClient implements Target.ReadClient, Target.WriteClient, FrameHa
     }
   }
 
+  private final class PendingRead {
+    private final CheckedRead call;
+    private final long startNanos = loop.getNanoTime();
+    private int missingReplyCount;
+    private @Nullable GenlockException failure;
+
+    PendingRead(CheckedRead call, int messageCount) {
+      this.call = call;
+      missingReplyCount = messageCount;
+    }
+
+    void handleReply(Address server, @Nullable Throwable error) {
+      if (error instanceof GenlockException replyFailure) {
+        failure = replyFailure;
+      }
+      if (--missingReplyCount > 0) {
+        return;
+      }
+      if (failure != null) {
+        call.onFailure(failure);
+      } else {
+        call.onTiming(new RoundTrip(server, startNanos, loop.getNanoTime()));
+        call.completeWithoutValues();
+      }
+    }
+  }
+
   EchoClient(
-      Network network,
-      Address address,
+      List<EchoConnection> connections,
+      double messagesPerRead,
       EventLoop loop,
       MessageSizes sizes,
       LongAdder readMessageCount) {
-    this.network = network;
-    this.address = address;
+    this.connections = connections;
+    this.messagesPerRead = messagesPerRead;
     this.loop = loop;
     this.sizes = sizes;
     this.readMessageCount = readMessageCount;
@@ -77,52 +100,33 @@ final class EchoClient implements Target.ReadClient, Target.WriteClient, FrameHa
 
   @Override
   public void read(CheckedRead call) {
-    readMessageCount.increment();
-    long startNanos = loop.getNanoTime();
-    var _ =
-        exchangeFrames(sizes.getRequestBytes(call), sizes.getReplyBytes(call))
-            .whenComplete(
-                (result, error) -> {
-                  if (error instanceof GenlockException failure) {
-                    call.onFailure(failure);
-                  } else {
-                    call.onTiming(new RoundTrip(address, startNanos, loop.getNanoTime()));
-                    call.completeWithoutValues();
-                  }
-                });
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    int messageCount = (int) (messagesPerRead + random.nextDouble());
+    int requestBytes =
+        divideBytes(sizes.getRequestBytes(call), ReadFrames.REQUEST_HEADER_BYTES, messageCount);
+    int replyBytes =
+        divideBytes(sizes.getReplyBytes(call), ReadFrames.REPLY_HEADER_BYTES, messageCount);
+    readMessageCount.add(messageCount);
+    PendingRead read = new PendingRead(call, messageCount);
+    int firstIndex = random.nextInt(connections.size());
+    for (int index = firstIndex; index < firstIndex + messageCount; index++) {
+      EchoConnection connection = connections.get(index % connections.size());
+      var _ =
+          connection
+              .exchangeFrames(requestBytes, replyBytes)
+              .whenComplete((_, error) -> read.handleReply(connection.getAddress(), error));
+    }
   }
 
   @Override
   public CompletableFuture<Void> write(WorkloadView view, long[] keys, long[] eventTimesMicros) {
-    return exchangeFrames(sizes.getWriteBytes(view, keys.length), ReadFrames.REPLY_HEADER_BYTES);
+    return connections
+        .getFirst()
+        .exchangeFrames(sizes.getWriteBytes(view, keys.length), ReadFrames.REPLY_HEADER_BYTES);
   }
 
-  @Override
-  public void onFrame(byte[] buffer, int offset, int length) {
-    pendingCalls.remove().complete(null);
-  }
-
-  @Override
-  public void onClosed() {
-    connection = null;
-    for (CompletableFuture<Void> call; (call = pendingCalls.poll()) != null; ) {
-      call.completeExceptionally(
-          new GenlockException(
-              ErrorCode.UNAVAILABLE, "no connection to the echo server " + address));
-    }
-  }
-
-  private CompletableFuture<Void> exchangeFrames(int requestBytes, int replyBytes) {
-    if (connection == null) {
-      connection = network.connect(address, loop, this);
-    }
-    if (request.length < requestBytes) {
-      request = new byte[requestBytes];
-    }
-    LittleEndian.putInt(request, EchoServer.REPLY_LENGTH_OFFSET, replyBytes);
-    connection.send(request, 0, requestBytes);
-    CompletableFuture<Void> call = new CompletableFuture<>();
-    pendingCalls.add(call);
-    return call;
+  /** Returns the length of each of {@code messageCount} frames, which all have the header. */
+  private static int divideBytes(int frameBytes, int headerBytes, int messageCount) {
+    return headerBytes + (frameBytes - headerBytes) / messageCount;
   }
 }

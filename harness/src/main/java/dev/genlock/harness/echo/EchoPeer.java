@@ -59,7 +59,7 @@ public final class EchoPeer implements Peer {
     private final List<Process> processes = new ArrayList<>();
 
     LocalServers(Workload workload, List<Address> addresses, NettyNetwork network) {
-      super(workload, addresses, network);
+      super(workload, addresses, /* messagesPerRead= */ 1, network);
     }
 
     /** Returns when the server has printed that it listens. It exits with this process. */
