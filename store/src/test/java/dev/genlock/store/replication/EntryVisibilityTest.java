@@ -16,9 +16,12 @@ import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
+import dev.genlock.store.state.DueApply;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.TableCommand;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,49 @@ class EntryVisibilityTest {
     assertThat(read).containsExactly(true);
     assertThat(getCommitIndex()).isEqualTo(2);
     assertThat(fixture.listSent("a", CommitQuery.class)).isEmpty();
+  }
+
+  @Test
+  void applyIsDueFromTheEndOfTheHidingUntilItHasEnded() {
+    deliverWithClockSample(new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, true));
+    fixture.advanceTo(98 * MILLI_NANOS);
+    assertThat(getDueApply().isDue()).isFalse();
+    assertThat(addApplyListener()).containsExactly(1L);
+
+    fixture.advanceTo(99 * MILLI_NANOS);
+    assertThat(getDueApply().isDue()).isTrue();
+    List<Long> notifiedIndexes = addApplyListener();
+    fixture.advanceTo(103 * MILLI_NANOS);
+
+    assertThat(notifiedIndexes).containsExactly(2L);
+    assertThat(getDueApply().isDue()).isFalse();
+  }
+
+  @Test
+  void applyOfAnEntryWithoutADecisionIsDueOnlyWhileItRuns() {
+    deliverWithClockSample(new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, false));
+    fixture.advanceTo(150 * MILLI_NANOS);
+    List<Boolean> wasDue = new ArrayList<>(List.of(getDueApply().isDue()));
+    fixture.replica.getLog().addCommitListener(_ -> wasDue.add(getDueApply().isDue()));
+
+    deliverEntry("a", 1, 3, 2);
+    wasDue.add(getDueApply().isDue());
+
+    assertThat(wasDue).containsExactly(false, true, false);
+  }
+
+  @Test
+  void listenerOfAnApplyThatNeverHappensIsNotifiedByATickOrTheClose() {
+    deliverWithClockSample(new Schedule(SHARD_ID, 1, 2, VISIBLE_AT, true));
+    fixture.advanceTo(99 * MILLI_NANOS);
+    List<Long> beforeTick = addApplyListener();
+    fixture.replica.tick(Set.of());
+    assertThat(beforeTick).containsExactly(1L);
+
+    List<Long> beforeClose = addApplyListener();
+    assertThat(beforeClose).isEmpty();
+    fixture.replica.close();
+    assertThat(beforeClose).containsExactly(1L);
   }
 
   @Test
@@ -281,6 +327,17 @@ class EntryVisibilityTest {
 
   private WitnessQuery getLastQuery() {
     return fixture.listSent("b", WitnessQuery.class).getLast();
+  }
+
+  private DueApply getDueApply() {
+    return fixture.replica.getState().getDueApply();
+  }
+
+  /** Returns a list that receives the commit index at each notification. */
+  private List<Long> addApplyListener() {
+    List<Long> indexes = new ArrayList<>();
+    getDueApply().addListener(() -> indexes.add(getCommitIndex()));
+    return indexes;
   }
 
   private boolean isPending() {
