@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class ColumnScanTest {
   private static final long NOW_MICROS = 1_800_000_000_000_000L;
   private static final List<Object> EXTREME_DOUBLES =
-      List.of(-0.0, 0.0, 9.2e9, -9.2e9, 9.3e9, Double.NaN, Double.NEGATIVE_INFINITY, 5e-324);
+      List.of(-0.0, 0.0, 9.2e9, -9.2e9, 9.3e9, Double.NaN, Double.NEGATIVE_INFINITY, 4.9e-324);
   private static final List<Object> EXTREME_LONGS = List.of(Long.MIN_VALUE, Long.MAX_VALUE, -1L);
   private static final String SOURCE_TEXT =
       """
