@@ -4,8 +4,7 @@
 |---|---|
 | `later-write-loses-tie` | No fix exists. A repeat without a key or a created time has the same bytes as a deliberate third write. |
 | `unnoticed-suspension` | If both clocks stand still, the node observes nothing. Only a round trip for each read would show it, which is what leases avoid. A hypervisor's generation id would cover some machines; that was not tried. |
-| `owner-measures-stored-values` | Not attempted. Estimates in the reply of `apply` would leave the same sizes in `status` and `feature list`. The complete fix is a role for the sources that an owner's views may read, which changes what existing tokens may do. |
-| `forged-token-skips-history` | Not attempted. The registry would have to sign the positions, which it never sees, and primaries could then refuse the unsigned tokens of 0.4.0's clients. |
+| `owner-measures-stored-values`, `forged-token-skips-history` | Each fix would break a documented use: see [the first](bugs/owner-measures-stored-values.md) and [the second](bugs/forged-token-skips-history.md). |
 | `lost-delegate-disks-need-an-operator` | No safe fix is known. A process on another disk does not prove that its predecessor has ended. |
 | `store-lost-with-registry-fails-reads` | Not attempted. Two of three unpledged delegates cannot extend a lease, because the third alone may confirm an epoch. Requiring two would stop every change when two of three disks are lost. |
 | `registry-with-few-stores-fails-reads`, `keyed-write-waits-for-election`, `extreme-input-delays-other-callers` | Not attempted, for lack of time. |

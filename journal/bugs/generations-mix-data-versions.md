@@ -1,6 +1,6 @@
 # A read of two generations of a source held two data versions
 
-**Found by** a review of the fix for [groupings](groupings-mix-data-versions.md). It was shown only in the simulator.
+**Found by** a review of the fix for [groupings](groupings-mix-data-versions.md).
 
 **Cause.** A replace load also replaces the generations that its source feeds. Each has its own ids and switches by itself, and replies named only those ids.
 

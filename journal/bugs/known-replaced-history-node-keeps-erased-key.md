@@ -8,6 +8,16 @@
 
 **Fix.** It lists the indexes before it writes files. What remains is a pause between that listing and the write, followed by a crash. No write to S3 can be made conditional on another object, so that cannot be closed there.
 
+**Considered for the rest, and not built.**
+
+| Option | Why not |
+|---|---|
+| A successor renames its predecessor's directory | Only on a local disk, and an open file is written all the same. |
+| Each index reserves the next file names, and a successor fills them with empty files | It works with the exclusive writes of S3, but the empty files must stay for good, every merge must be reserved first, and a local write goes through a temporary file that holds the key too. |
+| `PURGED` waits until the predecessor is known to have ended | Every crash of a history node would then need an operator before the next erasure. |
+
+No index lists the file, so no query returns the key meanwhile.
+
 **Test.** `HistoryWriterTest.aFencedWriterDoesNotWriteItsBuffer`.
 
 **Cost.** One more listing for each flush.
