@@ -2,6 +2,8 @@
 
 **Found by** a review of the fix for [groupings](groupings-mix-data-versions.md).
 
+**Symptom.** On three store processes, 95 of 13,620 reads of one vector held two versions during 40 replace loads. After the fix, none of 28,111 reads did during 120 loads, and none failed or lacked a row.
+
 **Cause.** A replace load also replaces the generations that its source feeds. Each has its own ids and switches by itself, and replies named only those ids.
 
 **Fix.** A route knows which of its sources are generations of one name (`SourceFamily`). Replies report them as one source, with the highest version id that they have in the node's image. The client's check is unchanged, but one key that is read in two generations now asks for it too.

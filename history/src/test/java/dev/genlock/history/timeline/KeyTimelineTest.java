@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Rows are named by their event times. The first span covers 100 to 199, and the second 300 to 399,
@@ -152,6 +153,22 @@ class KeyTimelineTest {
         .map(shortened::withMaxRetentionMicros)
         .map(source -> createTimeline(source, segment, 0, commit).findRow(310))
         .allMatch(KeyTimeline::isUnknownRow);
+  }
+
+  /**
+   * The retention was a day when the row was served. An index of release 0.4.0 has no trace of it.
+   */
+  @Test
+  @ExpectedToFail(value = "history-lacks-earlier-retention", withExceptions = AssertionError.class)
+  void retentionThatWasShortenedBeforeTheUpgradeProvesNoEarlierAbsence() {
+    KeyTimeline timeline =
+        createTimeline(
+            createSource(SOURCE.withRetention(Duration.ofSeconds(1))),
+            new Segment(2, 2, 300, 1, 300, false),
+            0,
+            createBlock(2, 305, createRow(-60_000_000)));
+
+    assertThat(timeline.findRow(310)).isNotNull();
   }
 
   @Test

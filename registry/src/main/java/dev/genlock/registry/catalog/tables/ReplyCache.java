@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.tables;
 import com.google.common.collect.Iterators;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.IdempotencyKeySyntax;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.state.SavedReply;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ public record ReplyCache(
    * another request.
    */
   public byte @Nullable [] findReply(String key, String requestHash) {
+    if (key.startsWith(PackedKeys.KEY_PREFIX)) {
+      // Only clients check the syntax, and this key's reply would be read as a pack.
+      IdempotencyKeySyntax.checkKey(key);
+    }
     Long index = indexesByKey.get(key);
     SavedReply entry = index == null ? null : entries.get(index);
     if (entry == null) {

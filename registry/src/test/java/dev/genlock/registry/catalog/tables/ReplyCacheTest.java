@@ -69,6 +69,12 @@ class ReplyCacheTest {
     assertThat(cache.findReply("key-7999", "hash")).hasSize(1000);
   }
 
+  @Test
+  void keyOfAPackIsRefused() {
+    assertThatThrownBy(() -> ReplyCache.EMPTY.findReply(PackedKeys.KEY_PREFIX + "1", "hash"))
+        .hasMessageContaining("invalid idempotency key");
+  }
+
   private static ReplyCache addReply(ReplyCache cache, String key, byte[] reply) {
     return cache.withEntries(List.of(new SavedReply(key, "hash", 0, reply, null, false)));
   }
