@@ -147,6 +147,24 @@ MUTATIONS = [
         "AggregateReadsTest",
     ),
     Mutation(
+        "event-head-follows-sealed-events",
+        [("EventTable", "&& newestMicros <= key.sealedMicros", "")],
+        "store",
+        "EventTableTest",
+    ),
+    Mutation(
+        "event-head-of-shrinking-key",
+        [("EventTable", "> LargeKeyWriter.MAX_MERGED_EVENT_COUNT", "> Long.MIN_VALUE")],
+        "store",
+        "EventTableTest",
+    ),
+    Mutation(
+        "event-at-newest-time",
+        [("EventTable", "<= maxEventMicros", "< maxEventMicros")],
+        "store",
+        "EventTableTest",
+    ),
+    Mutation(
         "event-write-during-build",
         [("KeySummary", "event.compareTo(start) >= 0", "true")],
         "store",

@@ -28,6 +28,7 @@ class EventTableTest {
   private final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
   private final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
+  private final EventBatch batch = new EventBatch(memory.createPrefetcher());
   private final Map<ByteBuffer, ByteBuffer> expectedRows = new HashMap<>();
   private final List<byte[]> usedKeys = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(1);
@@ -84,18 +85,12 @@ class EventTableTest {
   @ValueSource(ints = {1, 2, 3, 4})
   void batchHasTheEffectOfItsChangesInOrder(int seed) {
     random = new SplittableRandom(seed);
-    EventBatch batch = new EventBatch(memory.createPrefetcher());
     for (int round = 0; round < 60; round++) {
       block = new RowBlockWriter();
       for (int count = random.nextInt(1 + random.nextInt(900)); count >= 0; count--) {
         changeRandomRow(round / 15 % 2 == 0 ? 20 : 95);
       }
-      for (RowBlockReader row = block.createReader(); row.next(); ) {
-        batch.addRow(table, row);
-      }
-      batch.applyChanges();
-      // The table must not keep a reference to the block.
-      Arrays.fill(block.getBuffer(), (byte) 0);
+      applyBlock();
 
       assertThat(scanRows(4000, () -> {}).equals(expectedRows)).isTrue();
       assertSizes();
@@ -104,6 +99,53 @@ class EventTableTest {
       assertThat(table.contains(0, key, 0, key.length))
           .isEqualTo(expectedRows.containsKey(ByteBuffer.wrap(key)));
     }
+  }
+
+  /** An entry may add to the head, change sealed events, overflow the head or shrink the key. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void streamWithLateEventsAndRemovalsKeepsEveryEventInOrder(int seed) {
+    random = new SplittableRandom(seed);
+    long nowMicros = 0;
+    for (int round = 0; round < 1200; round++) {
+      block = new RowBlockWriter();
+      int removalPercent = round / 100 % 2 == 0 ? 5 : 90;
+      for (int count = random.nextInt(round % 10 == 0 ? 90 : 6); count >= 0; count--) {
+        if (!usedKeys.isEmpty() && random.nextInt(100) < removalPercent) {
+          removeRow(usedKeys.remove(random.nextInt(1 + random.nextInt(usedKeys.size()))));
+        } else {
+          nowMicros += random.nextInt(3);
+          long ageMicros = random.nextInt(8) == 0 ? random.nextInt(200) : 0;
+          usedKeys.add(EventKey.encode(new byte[0], nowMicros - ageMicros, random.nextLong()));
+          putRow(usedKeys.getLast(), 30);
+        }
+      }
+      applyBlock();
+
+      assertThat(scanRows(500, () -> {}).equals(expectedRows)).isTrue();
+      assertThat(usedKeys.stream().allMatch(key -> table.contains(0, key, 0, key.length))).isTrue();
+      assertSizes();
+    }
+  }
+
+  @Test
+  void lateEventNeitherSealsTheHeadNorSplitsAChunk() {
+    for (long id = 0; id < 70; id++) {
+      putRow(EventKey.encode(new byte[0], 10 * id, id), 30);
+    }
+    ChunkReader head = new ChunkReader();
+    table.loadRecord(new byte[0], 0, 0, head);
+    int chunkCount = table.getLargeKey(head, new byte[0]).listChunks().size();
+
+    block = new RowBlockWriter();
+    putRow(EventKey.encode(new byte[0], 15, 70L), 30);
+    putRow(EventKey.encode(new byte[0], 700, 71L), 30);
+    applyBlock();
+
+    table.loadRecord(new byte[0], 0, 0, head);
+    assertThat(head.getEventCount()).isEqualTo(6);
+    assertThat(table.getLargeKey(head, new byte[0]).listChunks()).hasSize(chunkCount);
+    assertThat(scanRows(500, () -> {})).isEqualTo(expectedRows);
   }
 
   /** Each row fills a chunk, so that the key's index gets three levels. */
@@ -148,6 +190,15 @@ class EventTableTest {
     }
 
     assertThat(scanRows(1000, () -> {}).equals(expectedRows)).isTrue();
+  }
+
+  private void applyBlock() {
+    for (RowBlockReader row = block.createReader(); row.next(); ) {
+      batch.addRow(table, row);
+    }
+    batch.applyChanges();
+    // The table must not keep a reference to the block.
+    Arrays.fill(block.getBuffer(), (byte) 0);
   }
 
   private void assertSizes() {
