@@ -66,7 +66,7 @@ final class ReplicaSummaries {
       if (state.getLargeKeys().isEmpty()) {
         continue;
       }
-      for (ShardTable table : state.getSources()) {
+      for (ShardTable table : state.getEventSources()) {
         if (table.getRows() instanceof EventTable served) {
           consumer.accept(served, listCompleteViews(state, table));
         }

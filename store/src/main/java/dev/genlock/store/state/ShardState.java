@@ -50,6 +50,7 @@ public final class ShardState {
   private final @Nullable ArchiveStore archiveStore;
   private final RandomGenerator random;
   private final TreeMap<Integer, ShardTable> sources = new TreeMap<>();
+  private final TreeMap<Integer, ShardTable> eventSources = new TreeMap<>();
   private final TreeMap<Integer, ShardView> views = new TreeMap<>();
   private final TreeMap<Integer, RowArchive> archives = new TreeMap<>();
   private final RowLoader loader = new RowLoader(this);
@@ -102,7 +103,12 @@ public final class ShardState {
   }
 
   public @Nullable ShardTable findTable(int tableId) {
-    return tablesById.get(tableId);
+    return tablesById.get(scatterId(tableId));
+  }
+
+  /** A bijection. The map probes linearly from the low bits, where consecutive ids form runs. */
+  private static int scatterId(int tableId) {
+    return Integer.reverse(tableId * 0x9E3779B9);
   }
 
   public @Nullable ShardView findView(int viewId) {
@@ -277,6 +283,11 @@ public final class ShardState {
 
   public Collection<ShardTable> getSources() {
     return sources.values();
+  }
+
+  /** Returns the sources whose served or staged rows may be an {@link EventTable}. */
+  public Collection<ShardTable> getEventSources() {
+    return eventSources.values();
   }
 
   public Collection<ShardView> getViews() {
@@ -460,6 +471,7 @@ public final class ShardState {
     // The expected rows are events, of which the table has one record per key.
     rows.expectRows(0);
     EventTable events = new EventTable(rows, memory, random.nextLong(), largeKeys);
+    eventSources.put(table.getId(), table);
     if (isStaged) {
       table.stagedRows = events;
     } else {
@@ -581,7 +593,7 @@ public final class ShardState {
     if (source == null) {
       source = new ShardTable(sourceId, memory.createSourceTable(random.nextLong()));
       sources.put(sourceId, source);
-      tablesById.put(sourceId, source);
+      tablesById.put(scatterId(sourceId), source);
     }
     return source;
   }
@@ -612,7 +624,8 @@ public final class ShardState {
     }
     ShardTable source = sources.remove(tableId);
     if (source != null) {
-      tablesById.remove(tableId);
+      tablesById.remove(scatterId(tableId));
+      eventSources.remove(tableId);
       source.invalidateCopies();
       dropStagedRows(source);
       source.rows.drop();
