@@ -191,6 +191,23 @@ class ReadRoutingTest extends ClientFixture {
   }
 
   @Test
+  void readsWaitForLateNodesWhileMostOfTheCapacityIsInFlight() {
+    connect(ClientOptions.DEFAULT.withMaxReadsInFlight(100));
+    FeatureReader reader = openReader();
+    readVector(reader);
+    cluster.nodes.values().forEach(node -> node.replyDelayMillis = 40);
+    List<CompletableFuture<FeatureVector>> reads = new ArrayList<>(startReads(reader, 60));
+    for (int i = 0; i < 30; i++) {
+      loop.runForMillis(1);
+      reads.addAll(startReads(reader, 1));
+    }
+
+    loop.runForMillis(1000);
+
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+  }
+
+  @Test
   void sendsTheWaitingReadsAsSoonAsTheirOnlyReaderAnswersAgain() {
     cluster.setReaders(3, "d");
     FeatureReader reader = openReader().select(List.of("zone:*"));

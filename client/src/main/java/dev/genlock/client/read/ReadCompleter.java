@@ -60,10 +60,6 @@ public final class ReadCompleter {
     }
   }
 
-  boolean isHalfFull() {
-    return callCount.get() > 1 + maxCallCount / 2;
-  }
-
   void succeed(ReadCall call, byte[] rowStatuses, long nowNanos) {
     RoutePlan plan = call.getPlan();
     finish(call);

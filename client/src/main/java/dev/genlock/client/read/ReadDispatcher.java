@@ -467,8 +467,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
   }
 
   private void blockCall(ReadCall call, KeyLookup lookup) {
-    // Calls on an unavailable shard must leave capacity for the others.
-    if (completer.isHalfFull()) {
+    if (!waiting.mayBlockCall(call)) {
       completer.fail(
           call,
           new GenlockException(ErrorCode.UNAVAILABLE, Objects.requireNonNull(call.lastFailure)));

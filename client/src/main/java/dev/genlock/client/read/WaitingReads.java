@@ -61,6 +61,7 @@ final class WaitingReads {
   private final Map<Topology.Shard, Backlog> backlogs = new LinkedHashMap<>();
 
   private final Set<ReadCall> routeWaiters = new LinkedHashSet<>();
+  private int blockedCallCount;
   private int probeCount;
   private boolean probeScheduled;
 
@@ -75,6 +76,15 @@ final class WaitingReads {
     call.phase = ReadCall.Phase.RESOLVING_ROUTE;
     routeWaiters.add(call);
     trackDeadline(call);
+  }
+
+  /**
+   * Returns whether {@code call} may wait for a shard. Blocked calls get half of {@code
+   * maxReadsInFlight}, so that an unavailable shard leaves capacity for the others.
+   */
+  boolean mayBlockCall(ReadCall call) {
+    return call.phase == ReadCall.Phase.BLOCKED
+        || blockedCallCount <= context.options.maxReadsInFlight() / 2;
   }
 
   /** Adds a call for whose key {@code lookup} no reader is left, unless it is blocked already. */
@@ -93,6 +103,7 @@ final class WaitingReads {
                 new Backlog(shardMap, shardMap.getVersion(), shard.readers, new LinkedHashSet<>()))
         .calls
         .add(call);
+    blockedCallCount++;
     trackDeadline(call);
     scheduleProbe();
   }
@@ -111,8 +122,11 @@ final class WaitingReads {
       routeWaiters.remove(call);
     } else if (call.phase == ReadCall.Phase.BLOCKED) {
       Backlog backlog = backlogs.get(call.blockingShard);
-      if (backlog != null && backlog.calls.remove(call) && backlog.calls.isEmpty()) {
-        backlogs.remove(call.blockingShard);
+      if (backlog != null && backlog.calls.remove(call)) {
+        blockedCallCount--;
+        if (backlog.calls.isEmpty()) {
+          backlogs.remove(call.blockingShard);
+        }
       }
     }
   }
