@@ -141,7 +141,7 @@ public final class ServerCommand implements Callable<Integer> {
     MetricsEndpoint.addProbe(
         MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady),
         "/replicated",
-        server::hasAllReplicas);
+        server::canReplacePeer);
     return new RunningNode(server::close, server.getTermination());
   }
 

@@ -86,6 +86,10 @@ final class ClusterChanges {
     serverCpu.sampleCpuNanos();
     cluster.stopNode(nodeId);
     cluster.startNode(nodeId);
+    LocalNode node = cluster.getNode(nodeId);
+    if (node.role() == NodeRole.STORE) {
+      watcher.waitUntilReplicated(node);
+    }
     watcher.waitUntilHealthy(null);
     return nodeId + " restarted";
   }

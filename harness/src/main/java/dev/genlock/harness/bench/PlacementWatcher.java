@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.launcher.cluster.ClusterHealth;
 import dev.genlock.launcher.cluster.HealthProbe;
 import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.LocalNode;
 import dev.genlock.launcher.cluster.NodeRole;
 import dev.genlock.launcher.cluster.Polling;
 import dev.genlock.protocol.admin.NodesReply;
@@ -53,6 +54,16 @@ final class PlacementWatcher implements AutoCloseable {
   /** Returns when every shard has all its voters on nodes other than {@code lostNodeId}. */
   void waitUntilHealthy(@Nullable String lostNodeId) {
     waitUntilNoProblem(RECOVERY_TIMEOUT, () -> health.findProblem(lostNodeId));
+  }
+
+  /** Returns when {@code store} answers 200 at /replicated. */
+  void waitUntilReplicated(LocalNode store) {
+    waitUntilNoProblem(
+        RECOVERY_TIMEOUT,
+        () ->
+            probe.isReplicated(store)
+                ? Optional.empty()
+                : Optional.of(store.getId() + " does not answer 200 at /replicated"));
   }
 
   /** Returns when every shard has been at its target for {@link #STABLE_DURATION}. */

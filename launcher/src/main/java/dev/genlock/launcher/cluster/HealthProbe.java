@@ -27,6 +27,11 @@ public final class HealthProbe implements AutoCloseable {
     return fetchBody(node.getMetricsUrl().resolve("/health")).isPresent();
   }
 
+  /** Returns whether a store node reports that another node may stop. */
+  public boolean isReplicated(LocalNode store) {
+    return fetchBody(store.getMetricsUrl().resolve("/replicated")).isPresent();
+  }
+
   /** Returns whether the gateway answers that the token is not valid. */
   boolean isTokenRefused(URI gatewayUrl) {
     return fetchResponse(gatewayUrl.resolve("/v1/cluster"))

@@ -6,7 +6,10 @@ import dev.genlock.store.disk.DiskStorage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,7 @@ public final class StoreServer implements AutoCloseable {
   private final @Nullable WarmupSettings warmup;
   private final Counter diskFailures;
   private final Supervisor supervisor;
+  private final CompilationMonitor compilation = new CompilationMonitor();
   private volatile @Nullable StoreIncarnation incarnation;
   private boolean hasStarted;
 
@@ -56,6 +60,9 @@ public final class StoreServer implements AutoCloseable {
     server.registerGauge("disk.required.bytes", StoreIncarnation::getRequiredDiskBytes);
     server.registerGauge("memory.limit.bytes", _ -> settings.node().memoryLimitBytes());
     server.supervisor.start(server::runOnce);
+    if (warmup != null) {
+      server.sampleCompilation();
+    }
     return server;
   }
 
@@ -65,8 +72,12 @@ public final class StoreServer implements AutoCloseable {
     return current != null && current.isReady();
   }
 
-  /** Returns whether the node is ready, and so far caught up that another node may stop. */
-  public boolean hasAllReplicas() {
+  /** Returns whether the node is so far caught up and warmed up that another node may stop. */
+  public boolean canReplacePeer() {
+    return hasAllReplicas() && (warmup == null || compilation.isSteady());
+  }
+
+  private boolean hasAllReplicas() {
     StoreIncarnation current = incarnation;
     return current != null && current.hasAllReplicas();
   }
@@ -89,6 +100,18 @@ public final class StoreServer implements AutoCloseable {
               return current == null ? 0 : getValue.applyAsDouble(current);
             })
         .register(meterRegistry);
+  }
+
+  /** Repeats itself until the compilers are steady or the server has stopped. */
+  private void sampleCompilation() {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    compilation.recordSample(
+        hasAllReplicas(), compilers == null ? 0 : compilers.getTotalCompilationTime());
+    if (!compilation.isSteady() && !getTermination().isDone()) {
+      CompletableFuture.delayedExecutor(
+              CompilationMonitor.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(this::sampleCompilation);
+    }
   }
 
   private void runOnce() throws Throwable {
