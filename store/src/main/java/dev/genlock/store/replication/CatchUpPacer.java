@@ -4,10 +4,17 @@ package dev.genlock.store.replication;
  * Makes a joining voter gain on the log. While the joiner itself limits its catch-up, the shard may
  * commit half as many bytes as the last message to it had. An entry beyond that waits for two of
  * the joiner's acknowledgements, where it will wait for one after the join.
+ *
+ * <p>The first pass, which copies what the joiner lacked at the start, delays no commit. The joiner
+ * then divides its time among all its shards, so a busy shard falls behind although the node gains.
+ * That pass ends early once the shard has committed as many entries as the joiner lacked.
  */
 final class CatchUpPacer {
   private static final int CATCH_UP_FACTOR = 2;
 
+  private long firstPassEndIndex = PeerStream.UNKNOWN_INDEX;
+  private long maxUnpacedIndex;
+  private boolean hasEndedFirstPass;
   private boolean isActive;
   private long allowedBytes;
   private int awaitedAckCount;
@@ -16,9 +23,14 @@ final class CatchUpPacer {
     allowedBytes = byteCount / CATCH_UP_FACTOR;
   }
 
-  /** The joiner has stored a message, and needs more. */
-  void recordAck() {
-    isActive = true;
+  /** The joiner has stored a message, and needs more to get from {@code matchIndex} to the end. */
+  void recordAck(long matchIndex, long commitIndex) {
+    if (firstPassEndIndex == PeerStream.UNKNOWN_INDEX) {
+      firstPassEndIndex = commitIndex;
+      maxUnpacedIndex = commitIndex + (commitIndex - matchIndex);
+    }
+    hasEndedFirstPass |= matchIndex >= firstPassEndIndex || commitIndex >= maxUnpacedIndex;
+    isActive = hasEndedFirstPass;
     awaitedAckCount = Math.max(0, awaitedAckCount - 1);
   }
 

@@ -200,7 +200,7 @@ final class PeerStream {
       if (ack.index() >= log.getCommitIndex()) {
         pacer.suspendPacing();
       } else if (ack.index() > matchIndex && kind == ReplicaKind.VOTER) {
-        pacer.recordAck();
+        pacer.recordAck(ack.index(), log.getCommitIndex());
       }
       matchIndex = Math.max(matchIndex, ack.index());
       if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
@@ -229,7 +229,7 @@ final class PeerStream {
     }
     silentTicks = 0;
     if (!current.isWaitingForDisk) {
-      pacer.recordAck();
+      pacer.recordAck(matchIndex, log.getCommitIndex());
       sendNextChunk(current);
     }
   }
