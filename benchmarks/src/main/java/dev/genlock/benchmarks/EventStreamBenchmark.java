@@ -4,7 +4,6 @@ import static dev.genlock.benchmarks.EventTableBenchmark.NOW_MICROS;
 import static dev.genlock.benchmarks.EventTableBenchmark.getCpuNanos;
 
 import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.store.table.Table;
 import java.util.Arrays;
@@ -13,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Measures what a stream costs the table of {@link EventTableBenchmark}: the primary's lookups, the
- * application of entries, and a checkpoint's scan. As in {@code aggregates.yaml}, 100 events share
- * a time, such calls overtake each other, 2% of the events are up to a minute late, and the keys
- * are read too. Each argument is {@code KEY_COUNT,ZIPF_EXPONENT,EVENTS_PER_ENTRY}.
+ * application of entries, and the scan and load of a snapshot. As in {@code aggregates.yaml}, 100
+ * events share a time, such calls overtake each other, 2% of the events are up to a minute late,
+ * and the keys are read too. Each argument is {@code KEY_COUNT,ZIPF_EXPONENT,EVENTS_PER_ENTRY}.
  */
 public final class EventStreamBenchmark {
   private static final int INITIAL_EVENTS_PER_KEY = 10;
@@ -39,6 +38,8 @@ public final class EventStreamBenchmark {
   private long callMicros;
   private long lookupNanos;
   private long applyNanos;
+  private long scanNanos;
+  private long loadNanos;
 
   private EventStreamBenchmark(
       EventTableBenchmark fixture, int keyCount, double zipfExponent, int eventsPerEntry) {
@@ -57,7 +58,7 @@ public final class EventStreamBenchmark {
     for (String argument : arguments.length == 0 ? defaults : arguments) {
       String[] fields = argument.split(",", 3);
       int keyCount = Integer.parseInt(fields[0]);
-      try (EventTableBenchmark fixture = new EventTableBenchmark(keyCount)) {
+      try (EventTableBenchmark fixture = new EventTableBenchmark(keyCount, 1)) {
         new EventStreamBenchmark(
                 fixture, keyCount, Double.parseDouble(fields[1]), Integer.parseInt(fields[2]))
             .runStages(argument);
@@ -76,16 +77,16 @@ public final class EventStreamBenchmark {
     lookupNanos = 0;
     applyNanos = 0;
     writeEvents(MEASURED_EVENT_COUNT);
-    scanTable();
-    long startNanos = getCpuNanos();
-    scanTable();
+    copyTable();
+    copyTable();
     long rowCount = fixture.table.getRowCount();
     System.out.printf(
-        "%s: lookup %d, apply %d, scan %d CPU ns and %.1f bytes per event%n",
+        "%s: lookup %d, apply %d, scan %d, load %d CPU ns and %.1f bytes per event%n",
         name,
         lookupNanos / MEASURED_EVENT_COUNT,
         applyNanos / MEASURED_EVENT_COUNT,
-        (getCpuNanos() - startNanos) / rowCount,
+        scanNanos / rowCount,
+        loadNanos / rowCount,
         (double) fixture.memory.getUsedBytes() / (double) rowCount);
   }
 
@@ -138,16 +139,23 @@ public final class EventStreamBenchmark {
     }
   }
 
-  private void scanTable() {
-    RowBlockWriter page = new RowBlockWriter();
-    long rowCount = 0;
-    for (long cursor = 0; cursor != Table.SCAN_END; page.clear()) {
-      cursor = fixture.table.scan(cursor, PAGE_BYTES, 1, page);
-      rowCount += page.getRowCount();
-    }
-    if (rowCount != fixture.table.getRowCount()) {
-      throw new IllegalStateException(
-          "the scan returned %d of %d rows".formatted(rowCount, fixture.table.getRowCount()));
+  private void copyTable() {
+    scanNanos = 0;
+    loadNanos = 0;
+    try (EventTableBenchmark copy = new EventTableBenchmark(cumulativeWeights.length, 3)) {
+      for (long cursor = 0; cursor != Table.SCAN_END; ) {
+        long startNanos = getCpuNanos();
+        cursor = fixture.table.scan(cursor, PAGE_BYTES, 1, copy.entry);
+        long middleNanos = getCpuNanos();
+        copy.applyEntry();
+        scanNanos += middleNanos - startNanos;
+        loadNanos += getCpuNanos() - middleNanos;
+      }
+      if (copy.table.getRowCount() != fixture.table.getRowCount()) {
+        throw new IllegalStateException(
+            "the copy has %d of %d rows"
+                .formatted(copy.table.getRowCount(), fixture.table.getRowCount()));
+      }
     }
   }
 

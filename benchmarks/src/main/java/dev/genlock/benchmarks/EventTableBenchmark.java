@@ -52,7 +52,7 @@ public final class EventTableBenchmark implements AutoCloseable {
       new AggregateSelection(aggregator.getInputTransform(), aggregator.selectAllFeatures());
   final TableMemory memory = new TableMemory();
   private final LargeKeyIndex largeKeys = new LargeKeyIndex();
-  final EventTable table = new EventTable(memory.createTable(1), memory, 2, largeKeys);
+  final EventTable table;
   private final TableDirectory directory = new TableDirectory();
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
   private final SummaryMaintainer maintainer = new SummaryMaintainer(slices::add, Long.MAX_VALUE);
@@ -67,8 +67,9 @@ public final class EventTableBenchmark implements AutoCloseable {
   private final int keyCount;
   private long eventCount;
 
-  EventTableBenchmark(int keyCount) {
+  EventTableBenchmark(int keyCount, long seed) {
     this.keyCount = keyCount;
+    table = new EventTable(memory.createTable(seed), memory, seed + 1, largeKeys);
     table.publishTo(directory, 1, 1, 1);
   }
 
@@ -76,7 +77,8 @@ public final class EventTableBenchmark implements AutoCloseable {
     String[] defaults = {"4000000x10", "200000x64", "10000x1000", "1x5000000"};
     for (String shape : arguments.length == 0 ? defaults : arguments) {
       String[] counts = shape.split("x", 2);
-      try (EventTableBenchmark benchmark = new EventTableBenchmark(Integer.parseInt(counts[0]))) {
+      try (EventTableBenchmark benchmark =
+          new EventTableBenchmark(Integer.parseInt(counts[0]), 1)) {
         System.out.println(counts[0] + " keys with " + counts[1] + " events");
         benchmark.runStages(Long.parseLong(counts[1]));
       }
