@@ -153,6 +153,14 @@ final class ChunkReader {
     return decodedCount;
   }
 
+  /** Returns the decoded size of the event after {@link #event}, or 0 if there is none. */
+  int getNextEventBytes() {
+    int offset = position;
+    int wordCount = remainingCount == 0 ? 0 : readWordCount();
+    position = offset;
+    return wordCount * Long.BYTES;
+  }
+
   private int readWordCount() {
     int wordCount = chunk[position++] & 0xFF;
     if (wordCount == 0) {

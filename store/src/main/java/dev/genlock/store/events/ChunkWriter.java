@@ -58,11 +58,6 @@ final class ChunkWriter {
     return chunk;
   }
 
-  /** Returns the identity of the event that {@link #appendEvent} got last. */
-  EventIdentity copyLastIdentity() {
-    return previous.copyIdentity();
-  }
-
   /** Appends an event that is older than all earlier ones. */
   void appendEvent(StoredEvent event) {
     int wordCount = event.wordCount;
@@ -157,6 +152,23 @@ final class ChunkWriter {
     begin();
     appendBytes(source.chunk, source.position, source.length);
     eventCount = source.getEventCount();
+  }
+
+  /**
+   * Moves to the next events of {@code source} until it has {@code maxCount} or more bytes than a
+   * chunk, and writes them. Only the first is encoded again.
+   */
+  void copyEvents(ChunkReader source, int maxCount) {
+    begin();
+    source.readEvent();
+    appendEvent(source.event);
+    int start = source.position;
+    while (eventCount < maxCount
+        && Math.max(length + source.position - start, source.getNextEventBytes()) <= MAX_CHUNK_BYTES
+        && source.readEvent()) {
+      eventCount++;
+    }
+    appendBytes(source.chunk, start, source.position);
   }
 
   /** Appends the events of the newly opened {@code source}, after the last one, {@code last}. */

@@ -20,7 +20,12 @@ final class KeyChanges {
 
   long oldestMicros = Long.MAX_VALUE;
   private @Nullable EventChange last;
+
+  /** As in a stream. */
   private boolean areAscending = true;
+
+  /** As in a scan. */
+  private boolean areDescending = true;
 
   KeyChanges(EventTable table, long hash, byte[] key, int keyOffset, int keyLength) {
     this.table = table;
@@ -35,7 +40,11 @@ final class KeyChanges {
   }
 
   void addChange(EventChange change) {
-    areAscending = areAscending && (last == null || last.compareTo(change) < 0);
+    if (last != null && (areAscending || areDescending)) {
+      int order = last.compareTo(change);
+      areAscending &= order < 0;
+      areDescending &= order > 0;
+    }
     change.previous = last;
     last = change;
     count++;
@@ -47,9 +56,10 @@ final class KeyChanges {
     EventChange[] changes = new EventChange[count];
     int index = 0;
     for (EventChange change = last; change != null; change = change.previous) {
-      changes[index++] = change;
+      changes[areDescending ? count - 1 - index : index] = change;
+      index++;
     }
-    if (areAscending) {
+    if (areAscending || areDescending) {
       return changes;
     }
     // The sort is stable, so the last change of an event starts its run.

@@ -100,17 +100,10 @@ final class LargeKeyWriter {
       newestCount = capacity;
     }
     reader.openCopy(writer);
-    writer.begin();
-    for (int maxCount = newestCount; reader.readEvent(); ) {
-      StoredEvent event = reader.event;
-      if (writer.eventCount == maxCount
-          || (writer.eventCount > 0
-              && Math.max(writer.length, event.getRowLength()) > ChunkWriter.MAX_CHUNK_BYTES)) {
-        key.saveChunk(key.addChunk(writer.copyLastIdentity()), writer);
-        writer.begin();
-        maxCount = capacity;
-      }
-      writer.appendEvent(event);
+    writer.copyEvents(reader, newestCount);
+    while (reader.position < reader.length) {
+      key.saveChunk(key.addChunk(reader.event.copyIdentity()), writer);
+      writer.copyEvents(reader, capacity);
     }
   }
 
