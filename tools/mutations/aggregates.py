@@ -94,6 +94,12 @@ MUTATIONS = [
         "EventSourceTest",
     ),
     Mutation(
+        "watermark-before-stream-start",
+        [("Continuity", "progress.streamStart() != null", "false")],
+        "registry",
+        "EventCoverageOracleTest",
+    ),
+    Mutation(
         "watermark-unfilled-window",
         [("EventCoverage", "startMicros < Math.max(floorMicros, getOriginMicros())", "false")],
         "registry",

@@ -19,6 +19,7 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Baseline;
 import dev.genlock.registry.catalog.generation.AsOfTimes;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -628,6 +629,22 @@ class EventSourceTest extends DataVersionFixture {
 
     assertWatermark(getNow());
     assertCompleteSince(since);
+  }
+
+  @Test
+  void streamWhoseFirstReportComesLateContinuesItsLoad() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    long startMicros = host.getClusterTimeMicros();
+    advanceTime(HOUR);
+    saveRow(1, getNow())
+        .getLast()
+        .activity
+        .add(new NodeStatus.Interval(startMicros, host.getClusterTimeMicros()));
+    advanceTime(MINUTE);
+
+    assertCompleteSince(since);
+    assertWatermark(getNow());
   }
 
   @Test

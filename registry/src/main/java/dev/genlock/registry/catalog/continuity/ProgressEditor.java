@@ -327,15 +327,23 @@ public final class ProgressEditor {
         || (known.isStream() && known.endMicros() + maxIdleMicros >= reachedMicros)) {
       return periods;
     }
-    PushRun run = known.addRepairs(periods, maxIdleMicros);
     long coveredMicros =
         Math.max(
             Math.max(reachedMicros, declaredCompleteUntilMicros),
             createCoverage().getStatedSinceMicros());
+    boolean hasNewerEvents = baseline.newestEventMicros() > reachedMicros;
+    // A report that the registry receives late may span a whole stream.
+    long firstMicros = Interval.merge(periods, 0).getFirst().startMicros();
+    if (continuity.isDeclared(SourceDefinition.PUSH_INPUT)
+        || (hasNewerEvents
+            && firstMicros > known.endMicros()
+            && firstMicros <= coveredMicros + maxIdleMicros)) {
+      return periods;
+    }
+    PushRun run = known.addRepairs(periods, maxIdleMicros);
     long pauseMicros = run.startMicros() - coveredMicros;
-    if (!continuity.isDeclared(SourceDefinition.PUSH_INPUT)
-        && run.endMicros() - run.startMicros() <= maxIdleMicros
-        && (baseline.newestEventMicros() <= reachedMicros
+    if (run.endMicros() - run.startMicros() <= maxIdleMicros
+        && (!hasNewerEvents
             || (pauseMicros > maxIdleMicros && pauseMicros <= source.getMaxPushPauseMicros()))) {
       pushRun = run;
       return List.of();
