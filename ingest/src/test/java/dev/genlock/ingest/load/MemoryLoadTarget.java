@@ -136,6 +136,9 @@ final class MemoryLoadTarget implements LoadTarget {
     int supersededRowCount = 0;
     int tiedRowCount = 0;
     for (RowBlockReader row = new RowBlockReader(block); row.next(); rowCount++) {
+      if (omittedCopies.get(rowCount * definition.countGroupings())) {
+        continue;
+      }
       byte[] written =
           Arrays.copyOfRange(block, row.getRowOffset(), row.getRowOffset() + row.getRowLength());
       byte[] stored =
