@@ -34,7 +34,13 @@ final class AsOfIndex {
     static final Layer NONE = new Layer(Long.MIN_VALUE, Long.MIN_VALUE, 0);
   }
 
-  private record Row(byte[] bytes, Layer layer, long fileIndex, RowPosition position) {
+  /** {@code isTied} means that it has beaten a row with other values only by {@code fileIndex}. */
+  private record Row(
+      byte[] bytes, Layer layer, long fileIndex, RowPosition position, boolean isTied) {
+    Row(byte[] bytes, Layer layer, long fileIndex, RowPosition position) {
+      this(bytes, layer, fileIndex, position, false);
+    }
+
     Row(byte[] bytes, Layer layer, long fileIndex) {
       this(bytes, layer, fileIndex, RowPosition.read(bytes, 0, bytes.length));
     }
@@ -257,7 +263,17 @@ final class AsOfIndex {
   }
 
   private static Row selectGreater(@Nullable Row current, Row offered) {
-    return current == null || isGreater(offered, current) ? offered : current;
+    if (current == null) {
+      return offered;
+    }
+    Row winner = isGreater(offered, current) ? offered : current;
+    boolean isTied =
+        offered.layer().equals(Layer.NONE)
+            && offered.position().compareIgnoringContent(current.position()) == 0
+            && (current.isTied() || !Arrays.equals(offered.bytes(), current.bytes()));
+    return isTied
+        ? new Row(winner.bytes(), winner.layer(), winner.fileIndex(), winner.position(), true)
+        : winner;
   }
 
   private static boolean isGreater(Row row, @Nullable Row other) {
@@ -275,6 +291,15 @@ final class AsOfIndex {
   byte @Nullable [] findRow(int lookup) {
     Row served = findServedRow(slotByLookup[lookup]);
     return served == null ? null : served.bytes();
+  }
+
+  /** Returns how many of the first {@code lookupCount} lookups only the files' order decides. */
+  long countTiedLookups(int lookupCount) {
+    return IntStream.range(0, lookupCount)
+        .parallel()
+        .mapToObj(lookup -> findServedRow(slotByLookup[lookup]))
+        .filter(row -> row != null && row.isTied())
+        .count();
   }
 
   private @Nullable Row findServedRow(int slot) {

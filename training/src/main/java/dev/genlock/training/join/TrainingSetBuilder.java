@@ -451,6 +451,14 @@ public final class TrainingSetBuilder {
     warnings.addAll(reader.getWarnings());
     historyRowCount += reader.getRowCount();
     index.finish(corrections, correctionHistory.findRevokingCorrections());
+    long tiedCount = index.countTiedLookups(lookupCount);
+    if (tiedCount > 0) {
+      warnings.add(
+          ("%d lookups in %s got the last of several differing rows with equal event and created"
+                  + " times; a store may have served another, unless one load wrote them. Give such"
+                  + " rows rising created times, or use --history")
+              .formatted(tiedCount, source.name()));
+    }
     return (bindingIndex, firstLookup, rowCount) -> {
       boolean isInput = views.get(bindingIndex).getFeatureNames().isEmpty();
       byte[] @Nullable [] sourceRows = new byte[rowCount][];

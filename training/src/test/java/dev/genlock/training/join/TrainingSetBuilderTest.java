@@ -178,12 +178,25 @@ class TrainingSetBuilderTest {
 
   /** A store decides a tie between two pushes by their bytes, which keeps the first of these. */
   @Test
-  @ExpectedToFail(value = "training-differs-from-serving", withExceptions = AssertionError.class)
   void tieThatServingMayDecideOtherwiseIsReported() throws Exception {
     history = "id,event_time,seconds\n1,2020-01-01 10:00,9\n1,2020-01-01 10:00,1\n";
 
     assertThat(build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n").warnings())
-        .isNotEmpty();
+        .anyMatch(warning -> warning.contains("1 lookups") && warning.contains("equal event"));
+  }
+
+  @Test
+  void repeatedRowAndATieThatNoLabelSeesAreNotReported() throws Exception {
+    history =
+        """
+        id,event_time,seconds
+        1,2020-01-01 09:00,9
+        1,2020-01-01 09:00,1
+        1,2020-01-01 10:00,2
+        1,2020-01-01 10:00,2
+        """;
+
+    assertThat(build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n").warnings()).isEmpty();
   }
 
   @Test
