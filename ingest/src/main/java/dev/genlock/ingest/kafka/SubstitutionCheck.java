@@ -27,7 +27,13 @@ final class SubstitutionCheck {
   /** An event had a null where its schema has a default. */
   private static final int KEEPS_NULLS = 1 << 30;
 
-  static final int STATE_MASK = FULL_IDENTITY | KEEPS_NULLS;
+  /** An event without a schema had bytes as text that cannot be hexadecimal. */
+  private static final int BASE64_BYTES = 1 << 28;
+
+  static final int STATE_MASK = FULL_IDENTITY | KEEPS_NULLS | BASE64_BYTES;
+
+  /** One Base64 text of this length in four billion has only hexadecimal digits. */
+  private static final int MIN_CONCLUSIVE_HEXADECIMAL_LENGTH = 16;
 
   private static final Pattern FILLER_TEXT =
       Pattern.compile("|\\{}|[0.:]+Z?|1970-01-01(T00:00:00[0.]*)?Z?");
@@ -99,7 +105,8 @@ final class SubstitutionCheck {
             .withContext("field " + name);
       } else if (column.type() == ValueType.BYTES && mayBeHexadecimal(schema, value)) {
         throw invalidArgument(
-                "the bytes may be hexadecimal or in Base64. Set the connector's binary.handling.mode=bytes")
+                "the bytes may be hexadecimal or in Base64. Set the connector's binary.handling.mode=bytes"
+                    + (schema == null ? ", and value.converter.schemas.enable=true" : ""))
             .withContext("field " + name);
       }
       checkDefault(name, schema, value);
@@ -121,6 +128,15 @@ final class SubstitutionCheck {
                 field ->
                     field.getValue() == null && hasDefault(change.columns().get(field.getKey())))) {
       state |= KEEPS_NULLS;
+    }
+    for (ColumnDefinition column : source.columns()) {
+      if (column.type() == ValueType.BYTES
+          && !change.columns().containsKey(column.name())
+          && fields.get(column.name()) instanceof String text
+          && !text.isEmpty()
+          && !HEXADECIMAL.matcher(text).matches()) {
+        state |= BASE64_BYTES;
+      }
     }
   }
 
@@ -180,11 +196,13 @@ final class SubstitutionCheck {
             && list.isEmpty());
   }
 
-  private static boolean mayBeHexadecimal(@Nullable ColumnSchema schema, @Nullable Object value) {
-    return schema != null
-        && schema.isText()
-        && value instanceof String text
-        && HEXADECIMAL.matcher(text).matches();
+  /** Without a schema, the default mode sends text too, and a short one may look hexadecimal. */
+  private boolean mayBeHexadecimal(@Nullable ColumnSchema schema, @Nullable Object value) {
+    return value instanceof String text
+        && HEXADECIMAL.matcher(text).matches()
+        && (schema != null
+            ? schema.isText()
+            : (state & BASE64_BYTES) == 0 || text.length() >= MIN_CONCLUSIVE_HEXADECIMAL_LENGTH);
   }
 
   private void checkDefault(String name, @Nullable ColumnSchema schema, @Nullable Object value) {

@@ -294,13 +294,33 @@ class ChangeStreamTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "change-stream-settings-go-unnoticed",
-      withExceptions = AssertionError.class)
   void hexadecimalBytesWithoutASchemaStopTheNode() {
     valueType = ValueType.BYTES;
 
     assertStops(KEY, "{" + ROW_FIELDS + "'c4ca'}", "binary.handling.mode");
+  }
+
+  @Test
+  void shortBytesThatLookHexadecimalPassOnceAnEventHasShownBase64() {
+    valueType = ValueType.BYTES;
+    RecordDecoder decoder = createDecoder();
+    decoder.decodeRecord(createRecord(KEY, "{" + ROW_FIELDS + "'xMo='}"));
+
+    assertThat(decoder.decodeRecord(createRecord(KEY, "{" + ROW_FIELDS + "'c4ca'}")).isDelete())
+        .isFalse();
+    assertThatThrownBy(
+            () -> decoder.decodeRecord(createRecord(KEY, "{" + ROW_FIELDS + "'c4ca4238a0b92382'}")))
+        .hasMessageContaining("binary.handling.mode");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "change-stream-settings-go-unnoticed",
+      withExceptions = AssertionError.class)
+  void decimalInBase64WithoutASchemaIsNotServedAsText() {
+    valueType = ValueType.STRING;
+
+    assertStops(KEY, "{" + ROW_FIELDS + "'BNI='}", "decimal.handling.mode");
   }
 
   @Test
