@@ -115,6 +115,7 @@ final class RolloutHandlers {
             context.commitAction(
                 command -> {
                   precondition.checkState(command.editor);
+                  precondition.shareFeatureMasks(command.editor);
                   return context.handler.execute(request, command);
                 },
                 evidence));

@@ -9,6 +9,8 @@ import dev.genlock.registry.catalog.rollout.RoutePlan;
 import dev.genlock.registry.catalog.rollout.RoutePlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.RouteHistory;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +26,10 @@ final class RolloutPrecondition {
   /** For each planned deployment, the manifest that the rollout serves there, or "". */
   private final Map<String, String> manifestIdsByDeployment = new ConcurrentHashMap<>();
 
+  /** Decoding the manifests for their masks is most of the work of a large plan. */
+  private final Map<Map.Entry<String, List<Integer>>, List<BitSet>> featureMasks =
+      new ConcurrentHashMap<>();
+
   RolloutPrecondition(AdminRequest.Rollout request, CatalogEditor arrivalState) {
     this.request = request;
     this.arrivalState = arrivalState;
@@ -33,8 +39,16 @@ final class RolloutPrecondition {
     return arrivalState;
   }
 
+  /**
+   * Makes {@code editor} use the feature masks that earlier plans of this rollout have computed.
+   */
+  void shareFeatureMasks(CatalogEditor editor) {
+    editor.featureMasks = featureMasks;
+  }
+
   /** Plans the rollout on {@code editor}, and extends the precondition to its deployments. */
   RoutePlan createPlan(CatalogEditor editor) {
+    shareFeatureMasks(editor);
     RoutePlan plan = RoutePlanner.createPlan(editor, request);
     // A revocation means the same after any other change.
     if (!(request instanceof AdminRequest.RevokeManifest)) {

@@ -76,7 +76,7 @@ public final class CatalogEditor {
   public RetryRecords restoredRetryRecords = RetryRecords.EMPTY;
 
   /** The feature masks of routes by manifest and view ids, which many deployments may share. */
-  public final Map<Map.Entry<String, List<Integer>>, List<BitSet>> featureMasks = new HashMap<>();
+  public Map<Map.Entry<String, List<Integer>>, List<BitSet>> featureMasks = new HashMap<>();
 
   private final boolean dryRun;
   private int lastTableId;
@@ -276,14 +276,19 @@ public final class CatalogEditor {
             id, _ -> sources.get(id).definition().unpack(SourceDefinition.class));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Views share the instance of an unchanged source.
   public ViewDefinition getViewDefinition(int id) {
     GenerationRecord generation = views.get(id);
     ViewGeneration view = image.views.find(id);
+    SourceDefinition source = getSourceDefinition(generation.sourceId());
+    if (view != null && view.definition().source() == source) {
+      return view.definition();
+    }
     ViewBody body =
         view != null
             ? ViewBody.of(view.definition())
             : generation.definition().unpack(ViewBody.class);
-    return body.toDefinition(getSourceDefinition(generation.sourceId()));
+    return body.toDefinition(source);
   }
 
   public RequestViewDefinition getRequestView(int id) {
