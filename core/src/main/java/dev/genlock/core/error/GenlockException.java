@@ -2,7 +2,6 @@ package dev.genlock.core.error;
 
 import java.lang.reflect.Array;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 public class GenlockException extends RuntimeException {
   private static final long serialVersionUID = 1L;
   private static final int MAX_QUOTED_LENGTH = 80;
-
-  /** Cs matches a lone surrogate, which a truncation may leave and UTF-8 cannot encode. */
-  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cntrl}\\p{Cs}]");
 
   private final ErrorCode code;
   private final @Nullable RefusalReason reason;
@@ -57,8 +53,26 @@ public class GenlockException extends RuntimeException {
     if (text.length() > MAX_QUOTED_LENGTH) {
       text = text.substring(0, MAX_QUOTED_LENGTH) + "...";
     }
-    text = UNPRINTABLE.matcher(text).replaceAll(" ");
+    text = replaceUnprintable(text);
     return value instanceof CharSequence ? '"' + text + '"' : text;
+  }
+
+  /**
+   * Replaces ASCII control characters by spaces, and also lone surrogates, which a truncation may
+   * leave and UTF-8 cannot encode.
+   */
+  private static String replaceUnprintable(String text) {
+    StringBuilder result = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      boolean isUnprintable =
+          codePoint < ' '
+              || codePoint == 0x7F
+              || Character.getType(codePoint) == Character.SURROGATE;
+      result.appendCodePoint(isUnprintable ? ' ' : codePoint);
+      index += Character.charCount(codePoint);
+    }
+    return result.toString();
   }
 
   public ErrorCode getCode() {
