@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WriteTest extends ClientFixture {
@@ -79,6 +80,22 @@ class WriteTest extends ClientFixture {
         };
     SourceWriter writer = openWriter();
     return awaitResult(client.openSessionAsync(writer, "flink"));
+  }
+
+  @Test
+  void writeRequiresTheEpochOfAnOwnChangeButNotThatOfAPing() {
+    SourceWriter writer = openWriter();
+    long openedEpoch = cluster.epoch++;
+    loop.runForMillis(1000);
+    assertThat(client.getEpoch()).isEqualTo(cluster.epoch);
+
+    awaitResult(writer.writeAsync(createRows(1)));
+    client.requireEpoch(cluster.epoch);
+    awaitResult(writer.writeAsync(createRows(1)));
+
+    assertThat(Stream.of("a", "b", "c").flatMap(id -> getNode(id).savedWrites.stream()))
+        .extracting(ClientRequest.Write::epoch)
+        .containsExactly(openedEpoch, cluster.epoch);
   }
 
   @Test

@@ -30,6 +30,7 @@ public final class ClientContext {
   public final boolean isSecondary;
 
   private final AtomicLong newestEpoch = new AtomicLong();
+  private final AtomicLong writeEpoch = new AtomicLong();
   private final AtomicLong requiredEpoch;
 
   private record Operation(CompletableFuture<?> future, ErrorCode codeOnClose) {}
@@ -58,6 +59,20 @@ public final class ClientContext {
 
   public void observeEpoch(long epoch) {
     newestEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  /**
+   * Returns the epoch that a primary must have to accept a write. Epochs that the client knows only
+   * from pings and routes do not count, so a write does not wait while a rollout reaches the nodes.
+   */
+  public long getWriteEpoch() {
+    return Math.max(writeEpoch.get(), requiredEpoch.get());
+  }
+
+  /** As {@link #observeEpoch}, for the epoch of a definition or of a change of the shards. */
+  public void observeWriteEpoch(long epoch) {
+    observeEpoch(epoch);
+    writeEpoch.accumulateAndGet(epoch, Math::max);
   }
 
   public long getRequiredEpoch() {

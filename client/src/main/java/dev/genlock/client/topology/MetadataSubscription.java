@@ -381,7 +381,11 @@ public final class MetadataSubscription {
     context.setExpectedClusterId(update.clusterId());
     updateEpoch = update.epoch();
     metadataEpoch = Math.max(metadataEpoch, update.epoch());
-    context.observeEpoch(update.epoch());
+    if (update.changesTopology()) {
+      context.observeWriteEpoch(update.epoch());
+    } else {
+      context.observeEpoch(update.epoch());
+    }
     topology.applyUpdate(update);
     listener.onUpdateApplied(update);
   }

@@ -83,7 +83,7 @@ public final class RequestRetrier {
                 ErrorCode.UNAVAILABLE,
                 "the store node is at epoch " + epoch + ", before epoch " + requiredEpoch);
           }
-          context.observeEpoch(epoch);
+          context.observeWriteEpoch(epoch);
           return convertReply.apply(expectReply(reply, replyType));
         });
   }

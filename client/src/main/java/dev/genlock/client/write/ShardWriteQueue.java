@@ -181,7 +181,7 @@ public final class ShardWriteQueue {
         new ClientRequest.Write(
             shard.id,
             // Another client may have prepared the correction.
-            Math.max(context.getNewestEpoch(), key.mode().correctionEpoch()),
+            Math.max(context.getWriteEpoch(), key.mode().correctionEpoch()),
             key.mode().correctionEpoch(),
             key.mode().kind(),
             key.mode().writer(),
