@@ -35,8 +35,9 @@ public record ReadStatistics(
         || statusCounts.values().stream().anyMatch(counts -> counts.size() != STATUS_COUNT)) {
       throw GenlockException.invalidArgument("latencyCounts or statusCounts has the wrong shape");
     }
-    latencyCounts = Collections.unmodifiableMap(new TreeMap<>(latencyCounts));
-    statusCounts = Collections.unmodifiableMap(new TreeMap<>(statusCounts));
+    // A copy of a sorted map takes linear time.
+    latencyCounts = Collections.unmodifiableSortedMap(new TreeMap<>(latencyCounts));
+    statusCounts = Collections.unmodifiableSortedMap(new TreeMap<>(statusCounts));
   }
 
   public static int computeLatencyBucket(long nanos) {

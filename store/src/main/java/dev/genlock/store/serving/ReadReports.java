@@ -136,6 +136,8 @@ final class ReadReports {
         }
       }
     }
-    return reads.withStatusCounts(selected);
+    return selected.size() == reads.statusCounts().size()
+        ? reads
+        : reads.withStatusCounts(selected);
   }
 }
