@@ -115,6 +115,8 @@ public sealed interface RegistryMessage {
    * @param includeVectorCounts the same for the number of vectors that each deployment has read
    * @param recordedUntilMicros the registry has committed the activity of every shard up to this
    *     time, so replicas may drop it; 0 states nothing
+   * @param includeReadStatistics whether the routes of {@code lastReadDeployments} come with the
+   *     statistics of their reads, which are ten times as large as the rest
    */
   @Copyable
   record StatusRequest(
@@ -131,36 +133,37 @@ public sealed interface RegistryMessage {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeMissingValues,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeVectorCounts,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long recordedUntilMicros)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long recordedUntilMicros,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includeReadStatistics)
       implements RegistryMessage, RegistryMessageStatusRequestBuilder.With {
     /** Asks for the replicas, and the vectors that each deployment has read. */
     public static final StatusRequest SHARDS_AND_VECTORS =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            false, true, 0);
+            false, true, 0, false);
 
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            false, false, 0);
+            false, false, 0, false);
 
     /** Asks for the counts of all watched promotions. */
     public static final StatusRequest MISSING_VALUES =
         new StatusRequest(
             0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, null,
-            true, false, 0);
+            true, false, 0, false);
 
     public static StatusRequest forSample(RowSample.Request sample) {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, sample, null,
-          false, false, 0);
+          false, false, 0, false);
     }
 
     public static StatusRequest forRecovery(int shardId) {
       return new StatusRequest(
           0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), 0, null, shardId,
-          false, false, 0);
+          false, false, 0, false);
     }
   }
 

@@ -153,11 +153,11 @@ public final class ClientService {
     } else if (!request.includeRoutes()) {
       return List.of();
     }
-    return readReports.appendStatistics(
-        subscriptions.listRouteUse(routeIndex.lastReadTimes, request),
-        request.lastReadDeployments(),
-        session.getImage(),
-        loop.getNanoTime());
+    List<NodeStatus.RouteUse> uses = subscriptions.listRouteUse(routeIndex.lastReadTimes, request);
+    return request.includeReadStatistics()
+        ? readReports.appendStatistics(
+            uses, request.lastReadDeployments(), session.getImage(), loop.getNanoTime())
+        : uses;
   }
 
   /** Handles a write on the loop of its shard, in time for the next round. Thread-safe. */

@@ -28,8 +28,12 @@ final class LastReadTimes {
     Map<String, Long> times = new TreeMap<>();
     timesByDeployment
         .getOrDefault(deployment, Map.of())
-        .forEach((id, time) -> times.put(id, time.get()));
-    times.values().removeIf(micros -> micros == 0);
+        .forEach(
+            (id, time) -> {
+              if (time.get() != 0) {
+                times.put(id, time.get());
+              }
+            });
     return times;
   }
 

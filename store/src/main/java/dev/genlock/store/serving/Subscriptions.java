@@ -189,6 +189,9 @@ final class Subscriptions {
     List<NodeStatus.RouteUse> uses = new ArrayList<>();
     for (String name : names) {
       var clientsByKey = subscribers.getOrDefault(name, Map.of());
+      if (clientsByKey.isEmpty() && !lastReadNames.contains(name)) {
+        continue;
+      }
       Map<String, Long> times = lastReadTimes.listTimes(name);
       Deployment deployment = clientsByKey.isEmpty() ? null : deployments.get(name);
       for (Route route : deployment == null ? List.<Route>of() : deployment.routes()) {
@@ -196,11 +199,11 @@ final class Subscriptions {
             clientsByKey.get(new RouteKey(name, route.manifestId()));
         if (routeClients != null) {
           long lastReadMicros = Objects.requireNonNullElse(times.remove(route.manifestId()), 0L);
-          long processCount =
-              routeClients.stream().filter(client -> client.subscription.countsAsProcess).count();
-          uses.add(
-              new NodeStatus.RouteUse(
-                  name, route.manifestId(), (int) processCount, lastReadMicros));
+          int processCount = 0;
+          for (ClientConnection client : routeClients) {
+            processCount += client.subscription.countsAsProcess ? 1 : 0;
+          }
+          uses.add(new NodeStatus.RouteUse(name, route.manifestId(), processCount, lastReadMicros));
         }
       }
       if (lastReadNames.contains(name)) {

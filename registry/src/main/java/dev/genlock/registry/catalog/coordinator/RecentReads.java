@@ -45,7 +45,8 @@ final class RecentReads {
             null,
             false,
             false,
-            0);
+            0,
+            false);
     StatusTotals totals = new StatusTotals(Map.of());
     Map<String, NodeInfo> answeredNodes = new HashMap<>();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();

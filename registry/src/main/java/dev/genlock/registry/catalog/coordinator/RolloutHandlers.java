@@ -173,13 +173,14 @@ final class RolloutHandlers {
       RoutePlan plan = precondition.createPlan(editor);
       return new ComparisonWait.Round(
           new ShardStatusQuery.Scope(
-              plan.getNeededSourceIds(),
-              plan.getNeededViewIds(),
-              true,
-              true,
-              List.of(),
-              AccessPolicy.findDeploymentNames(request),
-              new ComparisonPlanner(editor).planComparisons(plan.getTargetSourceIds())),
+                  plan.getNeededSourceIds(),
+                  plan.getNeededViewIds(),
+                  true,
+                  true,
+                  List.of(),
+                  AccessPolicy.findDeploymentNames(request))
+              .withComparisons(
+                  new ComparisonPlanner(editor).planComparisons(plan.getTargetSourceIds())),
           (current, evidence) -> new Gates(current, evidence).checkPlan(plan));
     } catch (GenlockException e) {
       // The state machine refuses it too, unless its idempotency key has a reply already.

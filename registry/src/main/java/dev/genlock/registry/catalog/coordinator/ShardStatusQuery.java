@@ -48,7 +48,8 @@ final class ShardStatusQuery {
       boolean includeRoutes,
       @Nullable List<String> lastReadDeployments,
       @Nullable List<String> openDeployments,
-      ComparisonEvidence comparisons) {
+      ComparisonEvidence comparisons,
+      boolean includeReadStatistics) {
     Scope(
         @Nullable List<Integer> sourceIds,
         @Nullable List<Integer> viewIds,
@@ -63,7 +64,8 @@ final class ShardStatusQuery {
           includeRoutes,
           lastReadDeployments,
           openDeployments,
-          ComparisonEvidence.NONE);
+          ComparisonEvidence.NONE,
+          false);
     }
 
     Scope withComparisons(ComparisonEvidence newComparisons) {
@@ -74,7 +76,20 @@ final class ShardStatusQuery {
           includeRoutes,
           lastReadDeployments,
           openDeployments,
-          newComparisons);
+          newComparisons,
+          includeReadStatistics);
+    }
+
+    Scope withReadStatistics() {
+      return new Scope(
+          sourceIds,
+          viewIds,
+          sampleCoverage,
+          includeRoutes,
+          lastReadDeployments,
+          openDeployments,
+          comparisons,
+          true);
     }
 
     static Scope ofSources(@Nullable List<Integer> sourceIds) {
@@ -150,7 +165,8 @@ final class ShardStatusQuery {
             null,
             false,
             false,
-            0);
+            0,
+            scope.includeReadStatistics());
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }

@@ -40,7 +40,8 @@ final class StatusHandlers {
       AdminRequest.GetStatus request, RequestContext context) {
     Set<Integer> watchedIds = context.services.monitor.getWatchedIds();
     return context
-        .runOnCurrentState(editor -> StatusReporter.createScope(editor, request, watchedIds))
+        .runOnCurrentState(
+            editor -> StatusReporter.createScope(editor, request, watchedIds).withReadStatistics())
         .thenCompose(scope -> queryClusterStatus(context, scope))
         .thenCompose(evidence -> encodeStatus(request, context, evidence));
   }

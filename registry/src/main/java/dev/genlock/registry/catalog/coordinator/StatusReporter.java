@@ -103,13 +103,13 @@ final class StatusReporter {
       }
     }
     return new ShardStatusQuery.Scope(
-        List.copyOf(sourceIds),
-        List.copyOf(viewIds),
-        false,
-        !deployments.isEmpty(),
-        deployments,
-        List.of(),
-        comparisons.planComparisons(targetIds));
+            List.copyOf(sourceIds),
+            List.copyOf(viewIds),
+            false,
+            !deployments.isEmpty(),
+            deployments,
+            List.of())
+        .withComparisons(comparisons.planComparisons(targetIds));
   }
 
   StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes, long confirmedEpoch) {
