@@ -13,6 +13,7 @@ import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.simulator.machine.SimulatedNetwork.Conditions;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,6 +122,58 @@ class LargeCatalogTest {
 
     assertThat(readers).extracting(FeatureReader::getActiveManifestId).containsOnly(second.id());
     assertThat(maxLengthsByType.get("")).as("client messages").isLessThan(1 << 20);
+  }
+
+  @Test
+  void massRolloutsInQuickSuccessionAreDecodedOffTheLoopAndWaitForNoSlot() {
+    applyDefinitions(formatSource(1, "a"), formatViews(1));
+    Manifest manifest =
+        fixture.callAdmin(new AdminRequest.CreateManifest(List.of("v0@1:c0"), false));
+    maxLengthsByType.clear();
+    long startNanos = fixture.scheduler.getNowNanos();
+
+    for (int round = 0; round < 8; round++) {
+      Map<String, String> deployments = new HashMap<>();
+      for (int index = 0; index < 150; index++) {
+        deployments.put("d" + round + "_" + index, manifest.id());
+      }
+      fixture.callAdmin(new AdminRequest.PromoteDeployments(deployments, 0.0));
+    }
+
+    assertThat(fixture.scheduler.getNowNanos() - startNanos)
+        .isLessThan(TimeUnit.SECONDS.toNanos(1));
+    assertThat(maxLengthsByType.get("LeaseGrant")).isLessThan(1000);
+    assertThat(maxLengthsByType).containsKey("ImagePart").doesNotContainKey("ImageUpdate");
+  }
+
+  @Test
+  void periodicPollOfLastReadsCarriesNoStatistics() {
+    applyDefinitions(formatSource(1, "a"), formatViews(1));
+    Manifest manifest =
+        fixture.callAdmin(new AdminRequest.CreateManifest(List.of("v0@1:c0"), false));
+    fixture.callAdmin(new AdminRequest.PromoteDeployments(Map.of("d", manifest.id()), 0.0));
+    FeatureReader reader = fixture.awaitResult(fixture.client.openReaderAsync("d", manifest));
+    List<String> statusReplies = new ArrayList<>();
+    cluster.network.setFrameFormatter(
+        frame -> {
+          String text = new String(frame, StandardCharsets.ISO_8859_1);
+          if (text.contains("StatusReply") && text.contains("lastReadMicros")) {
+            statusReplies.add(text);
+          }
+          return "";
+        });
+
+    for (int count = 0; count < 7; count++) {
+      fixture.awaitResult(reader.getVectorAsync(Map.of("id", 1L)));
+      fixture.runForSeconds(10);
+    }
+
+    assertThat(statusReplies)
+        .anyMatch(text -> text.contains(manifest.id()))
+        .noneMatch(text -> text.contains("v0@1"));
+    assertThat(fixture.callAdmin(AdminRequest.GetStatus.ALL).deployments().getFirst().reads())
+        .isNotNull();
+    assertThat(statusReplies).anyMatch(text -> text.contains("v0@1"));
   }
 
   private Manifest createManifest(int firstView) {

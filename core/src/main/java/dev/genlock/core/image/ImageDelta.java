@@ -30,4 +30,12 @@ public record ImageDelta(
             : delegateTerms;
     cells = cells == null ? new TableDelta<Integer, Cell>(List.of(), List.of()) : cells;
   }
+
+  /** Returns the number of added or changed sources, views and deployments. */
+  public int countCatalogEntries() {
+    return sources.updated().size()
+        + views.updated().size()
+        + deployments.updated().size()
+        + deployments.edits().size();
+  }
 }

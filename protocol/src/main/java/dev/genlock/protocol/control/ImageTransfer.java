@@ -19,9 +19,27 @@ public record ImageTransfer(List<ImageDelta> deltas, @Nullable String timelineId
   /** The limit on a lease grant, and on the parts that a node has requested and not received. */
   public static final int WINDOW_BYTES = 4 * PART_BYTES;
 
+  /** An event loop takes about a millisecond to decode and apply this many catalog entries. */
+  private static final int MAX_INLINE_ENTRY_COUNT = 100;
+
+  /**
+   * Returns whether {@code deltas} have too many catalog entries to be encoded and decoded on an
+   * event loop. Nodes and rosters do not count, because a failover must not wait for a transfer.
+   * Nor does a whole image, whose receiver is not serving yet.
+   */
+  public static boolean hasManyEntries(List<ImageDelta> deltas) {
+    return deltas.stream()
+            .filter(delta -> delta.fromEpoch() != 0)
+            .mapToLong(ImageDelta::countCatalogEntries)
+            .sum()
+        > MAX_INLINE_ENTRY_COUNT;
+  }
+
   /** Returns the frame of an {@link RegistryMessage.ImageUpdate}, or null if it is too large. */
   public byte @Nullable [] tryEncodeUpdate() {
-    return MessageCodec.tryEncodeVersioned(
-        FrameType.MESSAGE, new RegistryMessage.ImageUpdate(this), WINDOW_BYTES);
+    return hasManyEntries(deltas)
+        ? null
+        : MessageCodec.tryEncodeVersioned(
+            FrameType.MESSAGE, new RegistryMessage.ImageUpdate(this), WINDOW_BYTES);
   }
 }

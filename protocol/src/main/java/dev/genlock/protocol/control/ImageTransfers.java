@@ -43,6 +43,11 @@ public final class ImageTransfers {
       this.fromEpoch = fromEpoch;
       this.epoch = epoch;
     }
+
+    /** A transfer that would fit in a lease grant needs no slot once it is encoded. */
+    boolean occupiesSlot() {
+      return bytes == null || bytes.length > ImageTransfer.WINDOW_BYTES;
+    }
   }
 
   public ImageTransfers(EventLoop loop, Executor encoder, Runnable onEncoded) {
@@ -67,7 +72,7 @@ public final class ImageTransfers {
 
   /** Starts to encode {@code changes} if a slot is free, and returns the offer for the meantime. */
   public RegistryMessage.ImageOffer startTransfer(ImageTransfer changes) {
-    if (transfers.size() >= MAX_TRANSFER_COUNT) {
+    if (transfers.stream().filter(Transfer::occupiesSlot).count() >= MAX_TRANSFER_COUNT) {
       return PENDING;
     }
     List<ImageDelta> deltas = changes.deltas();

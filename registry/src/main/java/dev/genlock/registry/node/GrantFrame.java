@@ -36,6 +36,9 @@ final class GrantFrame {
       List<ImageDelta> deltas,
       @Nullable String timelineId,
       List<Watermark> watermarks) {
+    if (ImageTransfer.hasManyEntries(deltas)) {
+      return null;
+    }
     RegistryMessage.LeaseGrant grant =
         new RegistryMessage.LeaseGrant(
             REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas, timelineId, watermarks);

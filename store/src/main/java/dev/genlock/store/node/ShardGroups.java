@@ -11,14 +11,14 @@ import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.scheduling.Handoff;
 import dev.genlock.store.serving.ReadableShards;
 import dev.genlock.store.serving.ShardService;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The node loop's side of all {@link ShardGroup}s. It never waits for one of them: it passes on
@@ -37,14 +37,7 @@ final class ShardGroups {
   private final List<Member> members;
 
   /** The tasks of {@link #runInOrder}, and the continuations of {@link #updateLease}. */
-  private final ArrayDeque<OrderedTask> orderedTasks = new ArrayDeque<>();
-
-  private boolean isRunningOrderedTasks;
-
-  private static final class OrderedTask {
-    /** Null until the groups have answered. */
-    @Nullable Runnable task;
-  }
+  private final OrderedTasks orderedTasks;
 
   private static final class Member {
     final ShardGroup group;
@@ -60,6 +53,7 @@ final class ShardGroups {
 
   ShardGroups(ShardGroup.Shared node) {
     loop = node.host().loop();
+    orderedTasks = new OrderedTasks(loop);
     members =
         IntStream.range(0, node.host().shardLoops().size())
             .mapToObj(index -> new Member(new ShardGroup(node, index)))
@@ -116,20 +110,17 @@ final class ShardGroups {
 
   /**
    * Passes a renewal to every group. {@code onFollowed} runs {@linkplain #runInOrder in order}, and
-   * if {@code listsShards}, only when all have followed it and listed their shards.
+   * if {@code listsShards}, only when all have followed it and listed their shards. It returns the
+   * steps of an {@linkplain OrderedTasks ordered task}.
    */
   void updateLease(
       SessionMirror.State state,
       List<ImageDelta> deltas,
       boolean listsShards,
-      Consumer<List<ReadableShards>> onFollowed) {
-    OrderedTask continuation = new OrderedTask();
-    orderedTasks.add(continuation);
+      Function<List<ReadableShards>, BooleanSupplier> onFollowed) {
+    OrderedTasks.Task continuation = orderedTasks.reserveTask();
     Consumer<List<ReadableShards>> resume =
-        shards -> {
-          continuation.task = () -> onFollowed.accept(shards);
-          runOrderedTasks();
-        };
+        shards -> continuation.submit(() -> onFollowed.apply(shards));
     runOnAll(group -> group.updateLease(state, deltas));
     if (listsShards) {
       queryAll((group, answer) -> answer.accept(group.listReadableShards()), resume);
@@ -140,9 +131,7 @@ final class ShardGroups {
 
   /** Runs {@code task} after the continuations of all earlier renewals, inline if they have run. */
   void runInOrder(Runnable task) {
-    orderedTasks.add(new OrderedTask());
-    orderedTasks.getLast().task = task;
-    runOrderedTasks();
+    orderedTasks.addTask(task);
   }
 
   void deliverMessage(Roster.Reader sender, PeerMessage message) {
@@ -182,18 +171,6 @@ final class ShardGroups {
                 });
           });
     }
-  }
-
-  private void runOrderedTasks() {
-    if (isRunningOrderedTasks) {
-      return;
-    }
-    isRunningOrderedTasks = true;
-    for (OrderedTask next; (next = orderedTasks.peek()) != null && next.task != null; ) {
-      orderedTasks.remove();
-      next.task.run();
-    }
-    isRunningOrderedTasks = false;
   }
 
   private static long countRowBytes(PeerMessage message) {

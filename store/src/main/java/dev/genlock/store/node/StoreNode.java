@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
@@ -377,11 +378,16 @@ public final class StoreNode {
           deltas,
           !deltas.isEmpty() || clients.getView().awaitsRecovery(),
           shards -> {
-            servedSession.update(state);
-            clients.updateLease(previous, deltas, shards);
-            if (!deltas.isEmpty()) {
-              acknowledger.handleImage();
-            }
+            BooleanSupplier step =
+                clients.startLeaseUpdate(
+                    state.image(), deltas, shards, () -> servedSession.update(state));
+            return () -> {
+              boolean isFinished = step.getAsBoolean();
+              if (isFinished && !deltas.isEmpty()) {
+                acknowledger.handleImage();
+              }
+              return isFinished;
+            };
           });
     }
 

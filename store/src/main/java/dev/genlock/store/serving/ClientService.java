@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -111,33 +112,52 @@ public final class ClientService {
   }
 
   /**
-   * Follows a renewal, after the replicas have.
+   * Starts to follow a renewal, after the replicas and all earlier renewals. Each call of the
+   * result does a short step, and returns whether it was the last.
    *
    * @param shardsByLoop empty if the image has not changed, and the view awaits no recovery
+   * @param updateSession moves the session of this service to {@code image}, in the last step
    */
-  public void updateLease(
-      ClusterImage previous, List<ImageDelta> deltas, List<ReadableShards> shardsByLoop) {
-    clusterId = session.getClusterId();
-    readRate.recordCount(metrics.readRequests.count(), loop.getNanoTime());
+  public BooleanSupplier startLeaseUpdate(
+      ClusterImage image,
+      List<ImageDelta> deltas,
+      List<ReadableShards> shardsByLoop,
+      Runnable updateSession) {
     if (deltas.isEmpty()) {
-      if (!shardsByLoop.isEmpty()) {
-        rebuildView(shardsByLoop);
-      } else {
-        view = view.withLease(session.getLease());
-      }
-      return;
+      return () -> {
+        followSession(updateSession);
+        if (!shardsByLoop.isEmpty()) {
+          rebuildView(shardsByLoop);
+        } else {
+          view = view.withLease(session.getLease());
+        }
+        return true;
+      };
     }
-    ClusterImage image = session.getImage();
+    ClusterImage previous = session.getImage();
     boolean hasWholeImage = deltas.stream().anyMatch(delta -> delta.fromEpoch() == 0);
     List<ImageDelta> changes = hasWholeImage ? List.of(image.computeDeltaFrom(previous)) : deltas;
-    Set<String> deploymentNames =
-        routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getLeaseNanoTime());
-    subscriptions.markOutdatedRoutes(deploymentNames);
-    rebuildView(shardsByLoop);
-    subscriptions.publish(previous, changes);
-    if (!deploymentNames.isEmpty()) {
-      watchReports.removeEndedWatches(image);
-    }
+    RouteIndex.Update routes = routeIndex.startUpdate(previous, view.getLease(), changes, image);
+    return () -> {
+      if (!routes.runStep()) {
+        return false;
+      }
+      followSession(updateSession);
+      Set<String> deploymentNames = routes.commit(loop.getLeaseNanoTime());
+      subscriptions.markOutdatedRoutes(deploymentNames);
+      rebuildView(shardsByLoop);
+      subscriptions.publish(previous, changes);
+      if (!deploymentNames.isEmpty()) {
+        watchReports.removeEndedWatches(image);
+      }
+      return true;
+    };
+  }
+
+  private void followSession(Runnable updateSession) {
+    updateSession.run();
+    clusterId = session.getClusterId();
+    readRate.recordCount(metrics.readRequests.count(), loop.getNanoTime());
   }
 
   private void rebuildView(List<ReadableShards> shardsByLoop) {

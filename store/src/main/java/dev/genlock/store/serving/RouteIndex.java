@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * deployments. Owned by the node loop.
  */
 final class RouteIndex {
+  /** About a millisecond of work. */
+  private static final int DEPLOYMENTS_PER_STEP = 100;
+
   private final IntObjectMap<View> views = new IntObjectHashMap<>();
   private final ArrayDeque<Withdrawal> withdrawals = new ArrayDeque<>();
   private final IntFunction<@Nullable ViewTransform> transforms;
@@ -59,43 +63,12 @@ final class RouteIndex {
   }
 
   /**
-   * Follows {@code deltas} from {@code previous}, whose last lease is {@code previousLease}, to
-   * {@code image}. Returns the deployments whose routes may have changed.
+   * Starts to follow {@code deltas} from {@code previous}, whose last lease is {@code
+   * previousLease}, to {@code image}. The update must be committed before the next one starts.
    */
-  Set<String> applyDeltas(
-      ClusterImage previous,
-      Lease previousLease,
-      List<ImageDelta> deltas,
-      ClusterImage image,
-      long leaseNowNanos) {
-    Set<Integer> viewIds = new HashSet<>();
-    Set<String> deploymentNames = new LinkedHashSet<>();
-    for (ImageDelta delta : deltas) {
-      delta.views().addKeysTo(viewIds, ViewEntry::id);
-      delta.deployments().addNamesTo(deploymentNames);
-    }
-    Update update = new Update(previousLease);
-    boolean changesUsedView = false;
-    for (int viewId : viewIds) {
-      changesUsedView |= getView(viewId).routeCount > 0;
-      update.updateView(viewId, image.views().get(viewId));
-    }
-    for (String name : deploymentNames) {
-      update.updateDeployment(
-          name, previous.deployments().get(name), image.deployments().get(name));
-    }
-    if (changesUsedView) {
-      for (Deployment deployment : image.deployments().values()) {
-        for (Route route : deployment.routes()) {
-          if (!Collections.disjoint(viewIds, route.viewIds())) {
-            update.refreshRoute(deployment.name(), route);
-            deploymentNames.add(deployment.name());
-          }
-        }
-      }
-    }
-    update.commitChanges(leaseNowNanos);
-    return deploymentNames;
+  Update startUpdate(
+      ClusterImage previous, Lease previousLease, List<ImageDelta> deltas, ClusterImage image) {
+    return new Update(previous, previousLease, deltas, image);
   }
 
   private View getView(int viewId) {
@@ -115,16 +88,59 @@ final class RouteIndex {
     }
   }
 
-  /** The route changes of one lease grant. */
-  private final class Update {
+  /** The route changes of one lease grant, which are built in steps and take effect together. */
+  final class Update {
+    private final ClusterImage previous;
     private final Lease previousLease;
+    private final ClusterImage image;
+    private final Set<Integer> viewIds = new HashSet<>();
+    private final Set<String> deploymentNames = new LinkedHashSet<>();
+    private final Iterator<String> remainingNames;
     private final Map<Long, @Nullable ServingRoute> changes = new HashMap<>();
+    private boolean changesUsedView;
 
-    Update(Lease previousLease) {
+    private Update(
+        ClusterImage previous, Lease previousLease, List<ImageDelta> deltas, ClusterImage image) {
+      this.previous = previous;
       this.previousLease = previousLease;
+      this.image = image;
+      for (ImageDelta delta : deltas) {
+        delta.views().addKeysTo(viewIds, ViewEntry::id);
+        delta.deployments().addNamesTo(deploymentNames);
+      }
+      for (int viewId : viewIds) {
+        changesUsedView |= getView(viewId).routeCount > 0;
+        updateView(viewId, image.views().get(viewId));
+      }
+      remainingNames = deploymentNames.iterator();
     }
 
-    void updateView(int viewId, @Nullable ViewGeneration view) {
+    /** Follows the next few deployments, and returns whether the update can be committed. */
+    boolean runStep() {
+      for (int count = 0; count < DEPLOYMENTS_PER_STEP && remainingNames.hasNext(); count++) {
+        String name = remainingNames.next();
+        updateDeployment(name, previous.deployments().get(name), image.deployments().get(name));
+      }
+      return !remainingNames.hasNext();
+    }
+
+    /** Publishes the routes, and returns the deployments whose routes may have changed. */
+    Set<String> commit(long leaseNowNanos) {
+      if (changesUsedView) {
+        for (Deployment deployment : image.deployments().values()) {
+          for (Route route : deployment.routes()) {
+            if (!Collections.disjoint(viewIds, route.viewIds())) {
+              refreshRoute(deployment.name(), route);
+              deploymentNames.add(deployment.name());
+            }
+          }
+        }
+      }
+      commitChanges(leaseNowNanos);
+      return deploymentNames;
+    }
+
+    private void updateView(int viewId, @Nullable ViewGeneration view) {
       getView(viewId).readable =
           view != null && view.state() == GenerationState.READY ? view : null;
       addRouteCount(viewId, 0);
@@ -132,7 +148,8 @@ final class RouteIndex {
     }
 
     /** A route that changes but keeps its id is withdrawn, and replaced in the same update. */
-    void updateDeployment(String name, @Nullable Deployment before, @Nullable Deployment after) {
+    private void updateDeployment(
+        String name, @Nullable Deployment before, @Nullable Deployment after) {
       RouteChanges routeChanges = RouteChanges.between(before, after);
       List<Route> removed = routeChanges.listRemoved(before);
       for (Route route : removed) {
@@ -154,7 +171,7 @@ final class RouteIndex {
       }
     }
 
-    void refreshRoute(String deploymentName, Route route) {
+    private void refreshRoute(String deploymentName, Route route) {
       refreshRoute(
           route.id(),
           route.viewIds(),
@@ -220,7 +237,7 @@ final class RouteIndex {
      * {@code leaseNowNanos}. It removes up to two per change, which bounds the number of withdrawn
      * routes.
      */
-    void commitChanges(long leaseNowNanos) {
+    private void commitChanges(long leaseNowNanos) {
       if (changes.isEmpty()) {
         return;
       }

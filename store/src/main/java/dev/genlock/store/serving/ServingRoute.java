@@ -70,16 +70,18 @@ final class ServingRoute {
     views = new long[VIEW_LENGTH * routeViews.size()];
     projectors = new ViewProjector[routeViews.size()];
     int index = 0;
+    boolean withholdsFeatures = false;
     for (View view : routeViews) {
       views[index] = (long) view.viewId << Integer.SIZE | Integer.toUnsignedLong(view.sourceId);
       views[index + 1] = (long) view.groupingIndex << Integer.SIZE | view.keyspaceId;
       views[index + 2] = view.backfillEpoch;
       index += VIEW_LENGTH;
+      withholdsFeatures |= !view.withheldFeatures.isEmpty();
     }
     withheldFeatures =
-        routeViews.stream().allMatch(view -> view.withheldFeatures.isEmpty())
-            ? List.of()
-            : routeViews.stream().map(view -> view.withheldFeatures.toLongArray()).toList();
+        withholdsFeatures
+            ? routeViews.stream().map(view -> view.withheldFeatures.toLongArray()).toList()
+            : List.of();
     this.families = families;
     this.transforms = transforms;
     this.roles = roles;

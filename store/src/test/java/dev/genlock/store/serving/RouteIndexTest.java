@@ -69,7 +69,7 @@ class RouteIndexTest {
         deltas.add(createRandomDelta(image));
         image = image.apply(deltas.getLast());
       }
-      index.applyDeltas(previous, lease, deltas, image, nowNanos);
+      applyDeltas(index.startUpdate(previous, lease, deltas, image), nowNanos);
       lease = new Lease(image.epoch(), nowNanos + LeaseTimes.LEASE_NANOS, 0, 0, 0, 0);
 
       addAdmissions(expected, image, lease);
@@ -79,6 +79,41 @@ class RouteIndexTest {
       actual.values().removeIf(admission -> !admission.lease.isValid(nowNanos));
       assertThat(actual).as("step %d", step).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void changeOfManyDeploymentsTakesSeveralStepsAndOneCommit() {
+    ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
+    editor.sources.put(new SourceGeneration(0, 1, "", VIEW.source(), 1, List.of(), Map.of()));
+    editor.views.put(new ViewGeneration(1, 1, "", VIEW, 0, 1, GenerationState.READY, 1));
+    List<Route> routes =
+        IntStream.range(0, 1000).mapToObj(i -> Route.create("d" + i, "m" + i, List.of(1))).toList();
+    routes.forEach(
+        route ->
+            editor.deployments.put(new Deployment("d" + route.manifestId(), null, List.of(route))));
+    ImageDelta delta = editor.toDelta();
+    RouteIndex index = new RouteIndex(_ -> null);
+
+    RouteIndex.Update update =
+        index.startUpdate(
+            ClusterImage.EMPTY,
+            new Lease(0, 0, 0, 0, 0, 0),
+            List.of(delta),
+            ClusterImage.EMPTY.apply(delta));
+    int stepCount = 1;
+    while (!update.runStep()) {
+      stepCount++;
+    }
+
+    assertThat(stepCount).isEqualTo(10);
+    assertThat(routes).allMatch(route -> index.getRoutes().findRoute(route.id()) == null);
+    assertThat(update.commit(0)).hasSize(1000);
+    assertThat(routes).allMatch(route -> index.getRoutes().findRoute(route.id()) != null);
+  }
+
+  private static void applyDeltas(RouteIndex.Update update, long nowNanos) {
+    assertThat(update.runStep()).isTrue();
+    update.commit(nowNanos);
   }
 
   private ImageDelta createRandomDelta(ClusterImage image) {
@@ -165,7 +200,10 @@ class RouteIndexTest {
       editor.deployments.put(new Deployment("eta", null, List.of(route)));
       ClusterImage previous = image;
       image = image.apply(editor.toDelta());
-      index.applyDeltas(previous, new Lease(0, 0, 0, 0, 0, 0), List.of(editor.toDelta()), image, 0);
+      applyDeltas(
+          index.startUpdate(
+              previous, new Lease(0, 0, 0, 0, 0, 0), List.of(editor.toDelta()), image),
+          0);
       if (route.equals(routes.getFirst())) {
         index.getRoutes().findRoute(route.id()).lastReadMicros.set(7);
       }
