@@ -72,7 +72,7 @@ final class StoreIncarnation implements AutoCloseable {
     StoreNode.Host host =
         new StoreNode.Host(
             loop,
-            task -> Thread.ofPlatform().name("genlock-image").daemon().start(task),
+            StoreIncarnation::startImageThread,
             network,
             storage,
             shardLoops,
@@ -141,6 +141,18 @@ final class StoreIncarnation implements AutoCloseable {
       readLoops.add(readLoop);
     }
     return readLoops;
+  }
+
+  /** Leases and the reads of new routes wait for {@code task}, so it has a read loop's priority. */
+  private static void startImageThread(Runnable task) {
+    Thread.ofPlatform()
+        .name("genlock-image")
+        .daemon()
+        .start(
+            () -> {
+              ThreadPriority.setPriority(ThreadPriority.Role.READ_LOOP);
+              task.run();
+            });
   }
 
   private StoreNode.ShardLoop createShardLoop(
