@@ -6,8 +6,11 @@
 
 **Cause.** The option states that the two records have different timestamps. If they are equal, offsets of different partitions decide.
 
-**Fix.** None; it stays open. Three ways were examined, and none was built. The primary cannot refuse the tie, because rows under `timestamp` name no partition, and the same tie within one partition is right. Giving a retraction a lower tie value would let an event survive its own retraction of the same millisecond. Choosing that value by a lookup would make a replay write other bytes.
+**Fix.** Rows that a time orders now name their partition in a tag that has no part in the order. The primary [contests](events-merge-in-second-grouping.md) an event that would lose to a retraction of its own time, and a retraction that would beat such an event of another partition.
+The watermark then stays before that record until the event is sent again with a later timestamp. An event's own retraction of the same millisecond passes.
 
-**Test.** `RecordDecoderTest.movedEventSupersedesARetractionOfItsTimestamp`, which is expected to fail.
+Deciding the tie was rejected. Giving a retraction a lower tie value would let an event survive its own retraction, and choosing that value by a lookup would make a replay write other bytes.
 
-**Cost.** None. Without the option the node stops, and `tie_order: created_time` is exact.
+**Test.** `KafkaEventCollisionEndToEndTest`. It replaces a test that expected the event to win the tie.
+
+**Cost.** No bytes, because the tag shares the field of the offset. A retraction is not contested by an event that an earlier release saved, or one from the same partition number of another topic.

@@ -47,8 +47,8 @@ MUTATIONS = [
     create_mutation(
         "unacknowledged-delete",
         "BlockPipeline",
-        "    finishWrites();\n    if (deferredRecords.isEmpty()) {",
-        "    if (deferredRecords.isEmpty()) {\n      finishWrites();",
+        "    finishWrites();\n    writeDeferredRecords(",
+        "    if (deferredRecords.isEmpty()) finishWrites();\n    writeDeferredRecords(",
         "RecordOrderTest",
     ),
     create_mutation(

@@ -62,7 +62,8 @@ final class GroupingSplitter {
                 grouping.keyspaceId(),
                 GroupingTies.removeTies(block, copies.get(index), collisions.get(index))
                     .toByteArray(),
-                selectMode(mode, index)));
+                selectMode(mode, index),
+                collisions.get(index)));
       }
     }
     return parts;

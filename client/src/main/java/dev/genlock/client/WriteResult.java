@@ -1,6 +1,8 @@
 package dev.genlock.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.nio.ByteBuffer;
+import java.util.Set;
 
 /**
  * The result of a write whose rows are all saved.
@@ -10,8 +12,23 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  *     stored one does not count.
  * @param tiedRowCount in a merge load or session, those that lost to a row with equal event and
  *     created times
+ * @param contestedRowIds those of an ingest node's {@link dev.genlock.core.row.ContestedRows},
+ *     which are not saved. Any other write fails if it has such a row.
  */
-public record WriteResult(long rowCount, long supersededRowCount, @JsonIgnore long tiedRowCount) {
+public record WriteResult(
+    long rowCount,
+    long supersededRowCount,
+    @JsonIgnore long tiedRowCount,
+    @JsonIgnore Set<ByteBuffer> contestedRowIds) {
+  /** The ids are null if the result was read from JSON. */
+  public WriteResult {
+    contestedRowIds = contestedRowIds == null ? Set.of() : Set.copyOf(contestedRowIds);
+  }
+
+  public WriteResult(long rowCount, long supersededRowCount, long tiedRowCount) {
+    this(rowCount, supersededRowCount, tiedRowCount, Set.of());
+  }
+
   public WriteResult(long rowCount, long supersededRowCount) {
     this(rowCount, supersededRowCount, 0);
   }
@@ -21,6 +38,9 @@ public record WriteResult(long rowCount, long supersededRowCount, @JsonIgnore lo
    */
   public WriteResult includeDroppedRows(long inputRowCount) {
     return new WriteResult(
-        inputRowCount, supersededRowCount + inputRowCount - rowCount, tiedRowCount);
+        inputRowCount,
+        supersededRowCount + inputRowCount - rowCount,
+        tiedRowCount,
+        contestedRowIds);
   }
 }

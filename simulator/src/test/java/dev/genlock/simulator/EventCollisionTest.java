@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two customers have an event with one time and id in the same shop. */
 class EventCollisionTest extends EventClusterFixture {
@@ -70,16 +69,31 @@ class EventCollisionTest extends EventClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "events-merge-in-second-grouping", withExceptions = AssertionError.class)
-  void eventWithAnEarlierCreatedTimeIsCountedOrRefused() {
+  void eventWithAnEarlierCreatedTimeIsRefusedAlsoIfItIsRepeated() {
     writeRows(List.of(first.toRow()));
     Map<String, Object> row = second.toRow();
     row.put("_created_time", Timestamps.toInstant(first.timeMicros() - 1_000_000));
 
-    boolean isRefused =
-        awaitResult(sales.writeAsync(List.of(row)).handle((_, error) -> error != null));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> awaitResult(sales.writeAsync(List.of(row))))
+          .hasMessageContaining("unique in the source");
+    }
 
-    assertThat(readSum()).isEqualTo(isRefused ? 10.0 : 35.0);
+    assertThat(readSum()).isEqualTo(10.0);
+  }
+
+  @Test
+  void movedEventMayPrecedeItsOldVersionAndItsRetractionInOneWrite() {
+    List<Map<String, Object>> rows = List.of(second.toRow(), first.toRow(), first.toRetraction());
+    List<Integer> ageSeconds = List.of(1, 3, 2);
+    for (int index = 0; index < rows.size(); index++) {
+      long createdMicros = first.timeMicros() - ageSeconds.get(index) * 1_000_000L;
+      rows.get(index).put("_created_time", Timestamps.toInstant(createdMicros));
+    }
+
+    writeRows(rows);
+
+    assertThat(readSum()).isEqualTo(25.0);
   }
 
   private Object readSum() {

@@ -230,12 +230,9 @@ public final class ShardWriteQueue {
       }
       int firstRow = 0;
       for (WriteDispatcher.Fragment fragment : fragments) {
-        int endRow = firstRow + fragment.rows.getRowCount();
-        dispatcher.markSaved(
-            fragment,
-            written.supersededRows().get(firstRow, endRow).cardinality(),
-            written.supersededRows().get(rowCount + firstRow, rowCount + endRow).cardinality());
-        firstRow = endRow;
+        int fragmentRowCount = fragment.rows.getRowCount();
+        dispatcher.markSaved(fragment, written.supersededRows(), firstRow, rowCount);
+        firstRow += fragmentRowCount;
       }
       return;
     }

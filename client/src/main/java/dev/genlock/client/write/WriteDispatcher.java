@@ -8,6 +8,7 @@ import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.ContestedRows;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
@@ -16,6 +17,7 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -75,6 +77,11 @@ public final class WriteDispatcher {
     int unsavedFragmentCount;
     int supersededRowCount;
     int tiedRowCount;
+    Set<ByteBuffer> contestedRowIds = Set.of();
+
+    /** Receives the ids of the superseded rows, if it belongs to a {@link ContestedEventCheck}. */
+    @Nullable Set<ByteBuffer> supersededRowIds;
+
     boolean sent;
     String lastFailure = "the shard's primary is unknown or has not replied";
 
@@ -186,18 +193,26 @@ public final class WriteDispatcher {
             future -> {
               parts.forEach(part -> checkPart(part, waitForSpace));
               if (parts.size() == 1) {
-                startCall(parts.get(0), rowCounts[0], createdTime, future);
+                startCall(parts.get(0), rowCounts[0], createdTime, future, null);
                 return;
               }
               List<CompletableFuture<WriteResult>> results = new ArrayList<>();
               for (int index = 0; index < parts.size(); index++) {
                 results.add(new CompletableFuture<>());
-                startCall(parts.get(index), rowCounts[index], createdTime, results.get(index));
+                startCall(
+                    parts.get(index), rowCounts[index], createdTime, results.get(index), null);
               }
-              WritePart.completeAfter(results, future);
+              new ContestedEventCheck(parts, results, this::rewritePart).completeAfterCheck(future);
             });
     // The space is free before the caller learns the result, so that its next write finds it.
     return ClientContext.runFirst(saved, error -> buffer.releaseSpace(sourceId, byteCount));
+  }
+
+  private CompletableFuture<WriteResult> rewritePart(
+      WritePart part, int rowCount, Set<ByteBuffer> supersededRowIds) {
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    startCall(part, rowCount, null, result, supersededRowIds);
+    return result;
   }
 
   private void checkPart(WritePart part, boolean waitForSpace) {
@@ -217,11 +232,13 @@ public final class WriteDispatcher {
       WritePart part,
       int rowCount,
       @Nullable CompletableFuture<Long> createdTime,
-      CompletableFuture<WriteResult> future) {
+      CompletableFuture<WriteResult> future,
+      @Nullable Set<ByteBuffer> supersededRowIds) {
     long deadlineNanos = context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
     Call call =
         new Call(future, topology.getShardMap(part.keyspaceId()), part.mode(), deadlineNanos);
     call.rowCount = rowCount;
+    call.supersededRowIds = supersededRowIds;
     calls.add(call);
     if (createdTime == null) {
       enqueueRows(call, new RowBlockReader(part.block()));
@@ -387,14 +404,41 @@ public final class WriteDispatcher {
         fragment.call, new RowBlockReader(fragment.rows.getBuffer(), 0, fragment.rows.size()));
   }
 
-  void markSaved(Fragment fragment, int supersededRowCount, int tiedRowCount) {
+  /**
+   * @param bitmap see {@link dev.genlock.protocol.serving.ClientReply.Written}
+   * @param firstRow the index of the fragment's first row among the {@code rowCount} of its message
+   */
+  void markSaved(Fragment fragment, BitSet bitmap, int firstRow, int rowCount) {
     Call call = fragment.call;
-    call.supersededRowCount += supersededRowCount;
-    call.tiedRowCount += tiedRowCount;
+    if (!bitmap.isEmpty()) {
+      countLosingRows(fragment, bitmap, firstRow, rowCount);
+    }
     if (--call.unsavedFragmentCount == 0 && calls.remove(call)) {
       writtenRowCount += call.rowCount;
       call.future.complete(
-          new WriteResult(call.rowCount, call.supersededRowCount, call.tiedRowCount));
+          new WriteResult(
+              call.rowCount, call.supersededRowCount, call.tiedRowCount, call.contestedRowIds));
+    }
+  }
+
+  private static void countLosingRows(
+      Fragment fragment, BitSet bitmap, int firstRow, int rowCount) {
+    Call call = fragment.call;
+    RowBlockReader row = fragment.rows.createReader();
+    for (int index = firstRow; row.next(); index++) {
+      if (bitmap.get(index)) {
+        call.supersededRowCount++;
+        if (call.supersededRowIds != null) {
+          call.supersededRowIds.add(ContestedRows.encodeId(row));
+        }
+      }
+      call.tiedRowCount += bitmap.get(rowCount + index) ? 1 : 0;
+      if (bitmap.get(2 * rowCount + index)) {
+        if (call.contestedRowIds.isEmpty()) {
+          call.contestedRowIds = new HashSet<>();
+        }
+        call.contestedRowIds.add(ContestedRows.encodeId(row));
+      }
     }
   }
 

@@ -3,12 +3,23 @@ package dev.genlock.client.write;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.EventCollisions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The rows of one write call that belong to one keyspace. */
+/**
+ * The rows of one write call that belong to one keyspace.
+ *
+ * @param collisions null unless the call has a part for each grouping of an event source
+ */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record WritePart(int keyspaceId, byte[] block, WriteMode mode) {
+public record WritePart(
+    int keyspaceId, byte[] block, WriteMode mode, @Nullable EventCollisions collisions) {
+  public WritePart(int keyspaceId, byte[] block, WriteMode mode) {
+    this(keyspaceId, block, mode, null);
+  }
+
   /**
    * Completes {@code result} once all {@code partResults} are done, with their combined counts if
    * none has failed.

@@ -20,7 +20,27 @@ public final class PartitionTags {
 
   private static final int FIRST_PARTITION_TAG = 2;
 
+  /**
+   * Marks a row that its writer has checked against an earlier lookup. The primary contests it if
+   * {@link ContestedRows#isDeleteOutOfOrder}, and stores it without the tag. Neither this tag nor a
+   * greater one affects the order.
+   */
+  public static final int CHECKED = FIRST_PARTITION_TAG + 4096;
+
   private PartitionTags() {}
+
+  /**
+   * Returns the tag that only names the partition of a row whose tie value orders it. The last
+   * three partitions of the largest topic share the tags of the first three.
+   */
+  public static int encodeUnorderedPartition(int partition) {
+    return CHECKED + 1 + partition % (COUNT - CHECKED - 1);
+  }
+
+  /** Returns whether two rows of a stream may be from different partitions, by their whole tags. */
+  public static boolean mayDifferInPartition(int tag, int otherTag) {
+    return isConflict(tag, otherTag) || tag == KEYLESS;
+  }
 
   public static int encodePartition(int partition) {
     return FIRST_PARTITION_TAG + partition;

@@ -65,11 +65,7 @@ public final class StreamOrigin {
             | (tieValue == 0 ? 0 : TIE_BIT);
     byte[] result = Arrays.copyOf(row, length + Long.BYTES * Integer.bitCount(bits));
     result[RowHeader.FLAGS_OFFSET] |= RowHeader.STREAM_FLAG;
-    int tagWidth = Integer.SIZE - Integer.numberOfLeadingZeros(partitionTag);
-    LittleEndian.putLong(
-        result,
-        RowHeader.CREATED_TIME_OFFSET,
-        (recordOffset << tagWidth | partitionTag) << TAG_SHIFT | tagWidth << WIDTH_SHIFT | bits);
+    putOffsetField(result, 0, recordOffset, partitionTag, bits);
     if ((bits & ORDER_TIME_BIT) != 0) {
       LittleEndian.putLong(result, length, orderMicros);
     }
@@ -91,7 +87,7 @@ public final class StreamOrigin {
             getOrderMicros(row, offset, length),
             getTieValue(row, offset, length),
             getRecordOffset(row, offset),
-            getPartitionTag(row, offset));
+            getWholeTag(row, offset));
     if (RowHeader.hasSnapshotTime(row, offset)) {
       markSnapshotTime(result);
     }
@@ -112,8 +108,42 @@ public final class StreamOrigin {
     return getOffsetField(row, offset) >> (TAG_SHIFT + getTagWidth(row, offset));
   }
 
-  /** Returns the row's tag, which is {@link PartitionTags#NONE} for a row of another origin. */
+  /** Returns the tag that restricts the row's order, or else {@link PartitionTags#NONE}. */
   public static int getPartitionTag(byte[] row, int offset) {
+    int tag = getWholeTag(row, offset);
+    return tag < PartitionTags.CHECKED ? tag : PartitionTags.NONE;
+  }
+
+  /** Returns a copy of {@code row}, a result of {@link #markRow}, with another tag. */
+  public static byte[] replaceTag(byte[] row, int partitionTag) {
+    byte[] result = row.clone();
+    putOffsetField(result, 0, getRecordOffset(row, 0), partitionTag, getBits(row, 0));
+    return result;
+  }
+
+  /**
+   * Removes {@link PartitionTags#CHECKED} from {@code row}, and returns whether it had that tag.
+   */
+  public static boolean removeCheckedTag(byte[] row, int offset) {
+    if (getWholeTag(row, offset) != PartitionTags.CHECKED) {
+      return false;
+    }
+    putOffsetField(
+        row, offset, getRecordOffset(row, offset), PartitionTags.NONE, getBits(row, offset));
+    return true;
+  }
+
+  private static void putOffsetField(
+      byte[] row, int offset, long recordOffset, int partitionTag, int bits) {
+    int tagWidth = Integer.SIZE - Integer.numberOfLeadingZeros(partitionTag);
+    LittleEndian.putLong(
+        row,
+        offset + RowHeader.CREATED_TIME_OFFSET,
+        (recordOffset << tagWidth | partitionTag) << TAG_SHIFT | tagWidth << WIDTH_SHIFT | bits);
+  }
+
+  /** Returns the row's tag, which is {@link PartitionTags#NONE} for a row of another origin. */
+  public static int getWholeTag(byte[] row, int offset) {
     return isPresent(row, offset)
         ? (int) (getOffsetField(row, offset) >> TAG_SHIFT) & ((1 << getTagWidth(row, offset)) - 1)
         : PartitionTags.NONE;

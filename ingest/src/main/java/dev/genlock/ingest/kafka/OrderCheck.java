@@ -70,6 +70,11 @@ final class OrderCheck {
         && record.getOrderMillis() > record.timestampMillis();
   }
 
+  /** Returns whether another node's write between the check and the write can outdate the check. */
+  boolean mayRaceWithOtherWriter(PositionedRecord record) {
+    return hasMovingKeys && (checksRows || checksDeletes) && record.row().orderMicros() == null;
+  }
+
   /** Returns whether {@code record} must be compared with the row that supersedes it. */
   boolean needsCheckIfSuperseded(PositionedRecord record) {
     return checksRows

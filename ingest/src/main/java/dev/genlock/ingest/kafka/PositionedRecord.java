@@ -1,6 +1,10 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.core.row.ContestedRows;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
+import dev.genlock.core.row.StreamOrigin;
+import java.nio.ByteBuffer;
 
 /**
  * A record's row on its way to the store, with what {@link OrderCheck} needs of its log.
@@ -22,6 +26,32 @@ record PositionedRecord(
     long maxRecordMillis) {
   RowPosition readPosition() {
     return RowPosition.read(bytes, 0, bytes.length);
+  }
+
+  /** Returns the record whose row a primary contests if another writer has overtaken its check. */
+  PositionedRecord markChecked() {
+    return replaceBytes(StreamOrigin.replaceTag(bytes, PartitionTags.CHECKED));
+  }
+
+  /** Undoes {@link #markChecked}. */
+  PositionedRecord clearMark() {
+    return replaceBytes(StreamOrigin.replaceTag(bytes, PartitionTags.NONE));
+  }
+
+  private PositionedRecord replaceBytes(byte[] newBytes) {
+    return new PositionedRecord(
+        partition,
+        offset,
+        epochTie,
+        timestampMillis,
+        row,
+        newBytes,
+        maxOrderMillis,
+        maxRecordMillis);
+  }
+
+  ByteBuffer encodeContestedId() {
+    return ContestedRows.encodeId(row.key(), 0, row.key().length, bytes, 0);
   }
 
   long getOrderMillis() {

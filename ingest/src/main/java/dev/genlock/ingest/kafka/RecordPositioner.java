@@ -68,7 +68,9 @@ final class RecordPositioner {
   }
 
   private int selectPartitionTag(ConsumerRecord<byte[], byte[]> record) {
-    if (!needsFixedPartitions) {
+    if (hasSeveralGroupings && tieOrder != TieOrder.OFFSET) {
+      return PartitionTags.encodeUnorderedPartition(record.partition());
+    } else if (!needsFixedPartitions) {
       return PartitionTags.NONE;
     }
     return record.key() == null

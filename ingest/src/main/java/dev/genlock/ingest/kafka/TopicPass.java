@@ -34,6 +34,7 @@ final class TopicPass {
   private final List<PartitionCursor> cursors = new ArrayList<>();
   private final IntervalTracker interval;
   private final RejectedRecords rejectedRecords;
+  private final ContestedEvents contestedEvents;
   private final BlockPipeline pipeline;
   private final RecordProcessor processor;
 
@@ -76,7 +77,10 @@ final class TopicPass {
             context.settings(), context.source().definition(), tieOrder, cursors.size());
     EarlierOrders earlierOrders =
         new EarlierOrders(context, tieOrder, topic, cursors, state.interval().firstStartMicros());
-    pipeline = new BlockPipeline(context, new OrderCheck(context, tieOrder, earlierOrders));
+    contestedEvents = new ContestedEvents(context);
+    pipeline =
+        new BlockPipeline(
+            context, new OrderCheck(context, tieOrder, earlierOrders), contestedEvents);
     processor =
         new RecordProcessor(context, positioner, pipeline, interval, cursors, rejectedRecords);
   }
@@ -324,18 +328,20 @@ final class TopicPass {
     return processor.isAfterRejection();
   }
 
-  /** Returns the current state, once the rows of all records before it are saved. */
+  /** Returns the latest state before which the rows of all records are saved. */
   KafkaResumeState flushAndCaptureState() {
     pipeline.flush();
+    pipeline.retryContestedEvents();
     KafkaResumeState.Interval captured = interval.captureInterval(cursors);
-    return new KafkaResumeState(
-        topic.id(),
-        cursors.stream().map(PartitionCursor::captureState).toList(),
-        captured,
-        startFromMicros,
-        tieOrder,
-        context.decoder().getState(),
-        rejectedRecords.getTriedOptions(),
-        rejectedRecords.listRecords());
+    return contestedEvents.selectSafeState(
+        new KafkaResumeState(
+            topic.id(),
+            cursors.stream().map(PartitionCursor::captureState).toList(),
+            captured,
+            startFromMicros,
+            tieOrder,
+            context.decoder().getState(),
+            rejectedRecords.getTriedOptions(),
+            rejectedRecords.listRecords()));
   }
 }

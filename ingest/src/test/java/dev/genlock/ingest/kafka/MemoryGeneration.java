@@ -8,12 +8,14 @@ import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.ContestedRows;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.LogTruncation;
 import java.nio.ByteBuffer;
@@ -51,6 +53,7 @@ final class MemoryGeneration {
   /** If not null, the result of every checkpoint, which then saves nothing. */
   @Nullable CompletableFuture<Void> heldCheckpoint;
 
+  Runnable afterNextLookup = () -> {};
   long firstRecordMillis = Long.MAX_VALUE;
 
   private final Random random;
@@ -138,6 +141,7 @@ final class MemoryGeneration {
     GenlockException refusal = null;
     long rowCount = 0;
     long supersededCount = 0;
+    Set<ByteBuffer> contestedIds = new HashSet<>();
     for (RowBlockReader reader = new RowBlockReader(block, 0, block.length);
         reader.next();
         rowCount++) {
@@ -148,14 +152,20 @@ final class MemoryGeneration {
       byte[] stored = rows.get(key);
       GenlockException conflict =
           stored == null ? null : PartitionTags.findConflict(DEFINITION.name(), row, 0, stored, 0);
-      if (conflict == null) {
+      if (StreamOrigin.removeCheckedTag(row, 0)
+          && stored != null
+          && ContestedRows.isDeleteOutOfOrder(
+              RowPosition.read(row, 0, row.length), RowPosition.read(stored, 0, stored.length))) {
+        contestedIds.add(ContestedRows.encodeId(reader));
+        supersededCount++;
+      } else if (conflict == null) {
         supersededCount += saveRow(key, row) ? 0 : 1;
       } else {
         refusal = conflict;
       }
     }
     if (refusal == null) {
-      result.complete(new WriteResult(rowCount, supersededCount));
+      result.complete(new WriteResult(rowCount, supersededCount, 0, contestedIds));
     } else {
       result.completeExceptionally(refusal);
     }
@@ -241,10 +251,15 @@ final class MemoryGeneration {
       @Override
       public List<RowPosition> readPositions(List<byte[]> keys) {
         lookupCount += keys.size();
-        return keys.stream()
-            .map(key -> rows.get(ByteBuffer.wrap(key)))
-            .map(row -> row == null ? RowPosition.ABSENT : RowPosition.read(row, 0, row.length))
-            .toList();
+        List<RowPosition> positions =
+            keys.stream()
+                .map(key -> rows.get(ByteBuffer.wrap(key)))
+                .map(row -> row == null ? RowPosition.ABSENT : RowPosition.read(row, 0, row.length))
+                .toList();
+        Runnable action = afterNextLookup;
+        afterNextLookup = () -> {};
+        action.run();
+        return positions;
       }
 
       @Override

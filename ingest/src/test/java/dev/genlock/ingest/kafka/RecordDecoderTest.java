@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final SourceDefinition EVENTS =
@@ -209,15 +208,6 @@ class RecordDecoderTest {
     overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false);
 
     assertThat(computeZonePosition(TieOrder.TIMESTAMP, "b", false, 1, 0, 6))
-        .isGreaterThan(computeZonePosition(TieOrder.TIMESTAMP, "a", true, 0, 9, 5));
-  }
-
-  @Test
-  @ExpectedToFail(value = "moved-event-ties-with-retraction", withExceptions = AssertionError.class)
-  void movedEventSupersedesARetractionOfItsTimestamp() {
-    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false);
-
-    assertThat(computeZonePosition(TieOrder.TIMESTAMP, "b", false, 1, 0, 5))
         .isGreaterThan(computeZonePosition(TieOrder.TIMESTAMP, "a", true, 0, 9, 5));
   }
 

@@ -544,6 +544,25 @@ class RecordOrderTest extends IngestFixture {
     assertStops("--accept-rows-older-than-delete");
   }
 
+  /** The row is sent 5 ms after the delete and dated before it, or the reverse. */
+  @ParameterizedTest
+  @CsvSource({"true, 5", "true, -5", "false, -5"})
+  void nodeStopsIfAnotherWritesAContradictingRecordJustAfterItsLookup(
+      boolean ownsDelete, int rowMillis) {
+    generation.setTieOrder(TieOrder.TIMESTAMP);
+    MemoryTopic deletes = topic;
+    sendDelete("a", MILLIS);
+    MemoryTopic rows = new MemoryTopic("other", 1);
+    rows.append(0, MILLIS + rowMillis, "a", formatRow("a", MICROS - 1000L * rowMillis, 1));
+    topic = ownsDelete ? rows : deletes;
+    TopicIngester otherNode = openNode("other");
+    generation.afterNextLookup = () -> catchUp(otherNode);
+    topic = ownsDelete ? deletes : rows;
+
+    assertStops(
+        rowMillis > 0 ? "--accept-rows-older-than-delete" : "--accept-deletes-older-than-row");
+  }
+
   @Test
   void deleteOlderThanItsRowStopsTheNodeInWhicheverOrderTheirBlocksArrive() {
     for (int seed = 0; seed < 20; seed++) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All rows are dated within the first millisecond of second 900, unless a test says otherwise. */
@@ -196,6 +197,26 @@ class StreamRowTest {
     shard.rollBack(0);
 
     assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true"})
+  void checkedDeleteIsContestedIfItWouldReplaceALaterRecord(long rowTie, boolean isContested) {
+    write(
+        shard.editRows(
+            encodePush(0, 1.0), row -> StreamOrigin.markRow(row, row.length, rowTie, 0)));
+    byte[] delete =
+        shard.editRows(
+            encodePush(5000, null),
+            row ->
+                StreamOrigin.replaceTag(
+                    StreamOrigin.markRow(row, row.length, 2, 0), PartitionTags.CHECKED));
+
+    ShardFixture.Result result = shard.submit(Write.Kind.MERGE, 0, delete);
+    shard.runUntilIdle();
+
+    assertThat(result.supersededRows.get(2)).isEqualTo(isContested);
+    assertThat(shard.read(1)).isEqualTo(isContested ? Double.valueOf(1.0) : null);
   }
 
   private byte[] encodeTaggedRecord(int sourceId, int partition, long offset, double x) {

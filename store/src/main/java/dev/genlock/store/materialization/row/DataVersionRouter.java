@@ -2,14 +2,18 @@ package dev.genlock.store.materialization.row;
 
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.ContestedRows;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.store.materialization.generation.IndexedSource;
 import dev.genlock.store.materialization.row.MergeOperator.Outcome;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableIds;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a source row to the data versions that take it, as records of the entry. The shard's tables
@@ -35,8 +39,12 @@ public final class DataVersionRouter {
     SUPERSEDED,
     /** A row of a merge load or a session that lost only by its content. */
     TIED,
-    /** It is not saved, because it would replace another event; see {@link #replacesOtherEvent}. */
-    COLLIDED
+    /** It is not saved, because it would replace another event; see {@link #findObjection}. */
+    COLLIDED,
+    /** It would win, but is one of the {@link ContestedRows}, and so is not saved. */
+    CONTESTED,
+    /** It has lost, and is one of the {@link ContestedRows}. */
+    CONTESTED_LOSER
   }
 
   public DataVersionRouter(
@@ -82,9 +90,11 @@ public final class DataVersionRouter {
     long asOfMicros = source.getAsOfMicros(tableId);
     if (kind == Write.Kind.SNAPSHOT
         && source.collisions().isPossible()
-        && findStoredRow(state, tableId, key)
-        && replacesOtherEvent(source)) {
-      return Result.COLLIDED;
+        && findStoredRow(state, tableId, key)) {
+      Result objection = findObjection(source, /* isChecked= */ false);
+      if (objection != null) {
+        return objection;
+      }
     }
     return filter.isRetained(row, floorMicros)
             && !(kind == Write.Kind.COPY && isRevoked(state, source, key, asOfMicros))
@@ -133,6 +143,7 @@ public final class DataVersionRouter {
 
   private Result addWrittenRow(
       ShardState state, Write.Kind kind, IndexedSource source, RowBlockReader key, long nowMicros) {
+    boolean isChecked = StreamOrigin.removeCheckedTag(row.bytes, row.offset);
     if (!filter.isRetained(row, getWriteFloorMicros(source.generation(), nowMicros))) {
       if (filter.isErased(row)) {
         removeErasedRow(state, source.getId(), key);
@@ -147,8 +158,9 @@ public final class DataVersionRouter {
     Outcome outcome = hasStoredRow ? mergeRows(source.served().asOfMicros()) : Outcome.REPLACES;
     long orderMicros = row.getOrderMicros();
     boolean isLate = orderMicros <= source.served().asOfMicros();
-    if (hasStoredRow && !isLate && replacesOtherEvent(source)) {
-      return Result.COLLIDED;
+    Result objection = hasStoredRow && !isLate ? findObjection(source, isChecked) : null;
+    if (objection != null) {
+      return objection;
     }
     Result result;
     if (isLate && kind != Write.Kind.CORRECTION) {
@@ -180,23 +192,41 @@ public final class DataVersionRouter {
   }
 
   /**
-   * Returns whether {@code row} would replace {@code storedRow}, although they are different
-   * events. An earlier row, or a record that meets a loaded row, may be the replay of an event that
-   * has moved since. Under a time as the tie order, a moved event may also precede its retraction,
-   * which is in another partition.
+   * Returns the result of {@code row} if the order alone must not decide between it and {@code
+   * storedRow}, or else null. Of two different events, only the writer can judge an earlier row or
+   * a record that meets a loaded row, which may be the replay of an event that has moved since.
+   * Under a time as the tie order, a moved event may also precede its retraction.
    */
-  private boolean replacesOtherEvent(IndexedSource source) {
-    if (!source.collisions().isPossible()
-        || !source
-            .collisions()
-            .areDifferentEvents(row.bytes, row.offset, storedRow.bytes, storedRow.offset)) {
-      return false;
+  private @Nullable Result findObjection(IndexedSource source, boolean isChecked) {
+    if (!isChecked && !source.collisions().isPossible()) {
+      return null;
     }
     RowPosition position = row.readPosition();
     RowPosition stored = storedRow.readPosition();
-    return position.tieValue() == 0
-        && position.hasStreamOrigin() == stored.hasStreamOrigin()
-        && position.compareIgnoringContent(stored) >= 0;
+    boolean wins = position.compareIgnoringContent(stored) >= 0;
+    boolean isContested;
+    if (isChecked) {
+      isContested = ContestedRows.isDeleteOutOfOrder(position, stored);
+    } else if (source
+        .collisions()
+        .areDifferentEvents(row.bytes, row.offset, storedRow.bytes, storedRow.offset)) {
+      if (wins
+          && position.tieValue() == 0
+          && position.hasStreamOrigin() == stored.hasStreamOrigin()) {
+        return Result.COLLIDED;
+      }
+      isContested = true;
+    } else {
+      int tag = StreamOrigin.getWholeTag(row.bytes, row.offset);
+      int storedTag = StreamOrigin.getWholeTag(storedRow.bytes, storedRow.offset);
+      isContested =
+          ContestedRows.isRetractionTie(position, stored)
+              && (!wins || PartitionTags.mayDifferInPartition(tag, storedTag));
+    }
+    if (!isContested) {
+      return null;
+    }
+    return wins ? Result.CONTESTED : Result.CONTESTED_LOSER;
   }
 
   /**

@@ -65,11 +65,17 @@ public final class RowMerger {
       if (!RowExpander.isProjection(next.getTableId())) {
         if (result == DataVersionRouter.Result.TIED) {
           write.tiedRows.set(write.rowIndex);
+        } else if (result == DataVersionRouter.Result.CONTESTED
+            || result == DataVersionRouter.Result.CONTESTED_LOSER) {
+          write.contestedRows.set(write.rowIndex);
         }
         write.supersededRows.set(write.rowIndex++, result != DataVersionRouter.Result.SAVED);
         if (source != null && isDirectWrite) {
           entry.addDirectWrite(id);
         }
+      } else if (result == DataVersionRouter.Result.CONTESTED) {
+        // A fed generation may be ahead, so a row that loses there contradicts nothing.
+        write.contestedRows.set(write.rowIndex - 1);
       }
     }
   }

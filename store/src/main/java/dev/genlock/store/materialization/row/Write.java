@@ -32,6 +32,9 @@ public final class Write {
   /** The indexes of the merged rows that lost to a row with equal times, only by their bytes. */
   final BitSet tiedRows = new BitSet(0);
 
+  /** The indexes of the {@link dev.genlock.core.row.ContestedRows}. */
+  final BitSet contestedRows = new BitSet(0);
+
   /** Why a row was left out, or null. The write then fails, once its other rows are saved. */
   @Nullable GenlockException refusal;
 
@@ -158,6 +161,7 @@ public final class Write {
 
   public void complete(@Nullable GenlockException failure) {
     tiedRows.stream().forEach(index -> supersededRows.set(rowIndex + index));
+    contestedRows.stream().forEach(index -> supersededRows.set(2 * rowIndex + index));
     callback.onDone(supersededRows, failure == null ? refusal : failure);
   }
 }

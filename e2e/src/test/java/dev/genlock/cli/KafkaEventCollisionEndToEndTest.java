@@ -1,0 +1,190 @@
+package dev.genlock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.client.FeatureReader;
+import dev.genlock.ingest.kafka.KafkaIngester;
+import dev.genlock.ingest.kafka.StopOverrides;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Events of two restaurants have one time and id in the same zone. Record timestamps order them,
+ * and each restaurant has its own partition.
+ */
+class KafkaEventCollisionEndToEndTest extends KafkaFixture {
+  private static final int MARKER_ID = 100;
+
+  private FeatureReader zones;
+  private int recordCount;
+  private int markerCount;
+
+  @BeforeEach
+  void createEventSource() throws Exception {
+    String definitions =
+        """
+        entities: [{name: zone, key: zone_id, type: int64}]
+        sources:
+          - {name: %1$s_stats, timestamp_field: event_time, event_id: id, max_lag: 2s, max_idle: 1h,
+             tie_order: timestamp, columns: [{name: id, type: int64}, {name: amount, type: int64}],
+             groupings: [{entities: [restaurant], retention: 2h}, {entities: [zone], retention: 2h}]}
+        views:
+          - {name: %1$s, source: %1$s_stats, group_by: [zone], max_staleness: never,
+             features: [{name: total, type: int64, function: sum, expression: amount, window: 1h}]}
+        """
+            .formatted(topic);
+    cluster.runForJson(
+        "apply", Files.writeString(directory.resolve("events.yaml"), definitions), "--wait");
+    createTopic(2, Map.of());
+    completeSince = now.minus(Duration.ofDays(1));
+    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false);
+    zones = client.openViewReader(topic, 2);
+  }
+
+  @AfterEach
+  void closeReader() {
+    zones.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 5})
+  void noCheckpointPassesAnEventThatOneGroupingLacksUntilItsIdIsRepaired(int secondMillis)
+      throws Exception {
+    sendEvent(0, 0, 7, 10);
+    readAllRecords("kafka");
+    sendEvent(1, secondMillis, 7, 25);
+    assertLastRecordStaysUnsaved(10);
+
+    sendRetraction(1, 10, 7);
+    sendEvent(0, 11, 7, 10);
+    sendEvent(1, 11, 8, 25);
+    readAllRecords("kafka");
+    assertTotal(35);
+  }
+
+  @Test
+  void movedEventWaitsForItsRetractionAndAReplayIsAccepted() throws Exception {
+    sendEvent(0, 0, 7, 10);
+    readAllRecords("kafka");
+    sendEvent(1, 6, 7, 25);
+    assertLastRecordStaysUnsaved(10);
+
+    startNode("kafka");
+    sendRetraction(0, 5, 7);
+    waitUntilSaved("kafka", recordCount);
+    assertTotal(25);
+
+    readAllRecords("replay");
+    assertTotal(25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCheckpointPassesAMovedEventThatTiesWithItsRetraction(boolean isRetractionFirst)
+      throws Exception {
+    // The retraction has the greater offset, so it would win.
+    sendEvent(0, 0, 1, 0);
+    sendEvent(0, 0, 2, 0);
+    if (isRetractionFirst) {
+      sendRetraction(0, 5, 7);
+      readAllRecords("kafka");
+      sendEvent(1, 5, 7, 25);
+    } else {
+      sendEvent(1, 5, 7, 25);
+      readAllRecords("kafka");
+      sendRetraction(0, 5, 7);
+    }
+    assertLastRecordStaysUnsaved(isRetractionFirst ? 0 : 25);
+
+    sendEvent(1, 6, 7, 25);
+    readAllRecords("kafka");
+    assertTotal(25);
+  }
+
+  @Test
+  void eventAndItsOwnRetractionMayHaveOneTimestamp() throws Exception {
+    sendEvent(0, 0, 1, 3);
+    sendEvent(0, 5, 7, 10);
+    sendRetraction(0, 5, 7);
+    readAllRecords("kafka");
+    readAllRecords("replay");
+    assertTotal(3);
+  }
+
+  /** A later record of each partition shows that the node has read it, and closing checkpoints. */
+  private void assertLastRecordStaysUnsaved(long expectedTotal) throws Exception {
+    int savedCount = recordCount - 1;
+    KafkaIngester node = startNode("kafka");
+    for (int partition = 0; partition < 2; partition++) {
+      sendEvent(partition, 0, MARKER_ID + markerCount++, 1000);
+    }
+    assertTotal(expectedTotal);
+    node.close();
+    assertThat(node.getTermination()).isCompleted();
+    assertThat(sumSavedPositions("kafka")).isEqualTo(savedCount);
+  }
+
+  private KafkaIngester startNode(String writer) {
+    ingesters.add(KafkaIngester.start(client, createSettings(2, writer, null), meters));
+    return ingesters.getLast();
+  }
+
+  private void readAllRecords(String writer) {
+    try (KafkaIngester _ = startNode(writer)) {
+      waitUntilSaved(writer, recordCount);
+    }
+  }
+
+  private void waitUntilSaved(String writer, long expectedCount) {
+    waitUntil(() -> assertThat(sumSavedPositions(writer)).isEqualTo(expectedCount));
+  }
+
+  private long sumSavedPositions(String writer) {
+    return cluster
+        .runWhenAvailable("status", "--json")
+        .parseJson()
+        .path("sources")
+        .valueStream()
+        .filter(source -> source.path("name").asString().equals(topic + "_stats"))
+        .flatMap(source -> source.path("writers").valueStream())
+        .filter(state -> state.path("name").asString().equals(writer))
+        .flatMap(state -> state.path("positions").valueStream())
+        .mapToLong(position -> position.asLong())
+        .sum();
+  }
+
+  private void assertTotal(long expectedTotal) {
+    waitUntil(
+        () ->
+            assertThat(zones.getVector(Map.of("zone_id", 1)).getValue(0))
+                .isEqualTo(expectedTotal + 1000L * markerCount));
+  }
+
+  private void sendEvent(int partition, int millis, int id, int amount) throws Exception {
+    sendFields(partition, millis, id, "\"amount\": " + amount);
+  }
+
+  private void sendRetraction(int partition, int millis, int id) throws Exception {
+    sendFields(partition, millis, id, "\"_delete\": true");
+  }
+
+  private void sendFields(int partition, int millis, int id, String fields) throws Exception {
+    String value =
+        "{\"restaurant_id\": %d, \"zone_id\": 1, \"event_time\": \"%s\", \"id\": %d, %s}"
+            .formatted(partition, now, id, fields);
+    producer
+        .send(
+            new ProducerRecord<>(
+                topic, partition, now.toEpochMilli() + millis, Integer.toString(partition), value))
+        .get();
+    recordCount++;
+  }
+}

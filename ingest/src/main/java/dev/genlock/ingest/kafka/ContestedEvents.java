@@ -1,0 +1,96 @@
+package dev.genlock.ingest.kafka;
+
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.ingest.kafka.RecordStopException.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The records of events that the first grouping serves, but a later one could not save, because it
+ * holds another event or a tied retraction under their time and id. An unread record of another
+ * partition usually resolves that, as when an event has moved. So they are written again until they
+ * are saved or superseded, and no checkpoint passes them. Not thread-safe.
+ */
+final class ContestedEvents {
+  private static final Logger LOG = LoggerFactory.getLogger(ContestedEvents.class);
+  private static final int MAX_RECORD_COUNT = 100_000;
+  private static final String PROBLEM =
+      "a grouping after the first holds the event of another key, or a retraction with this"
+          + " record's timestamp, under the same time and %s. If the event has moved, send the"
+          + " retraction of the old one, and then the new one again with a later timestamp."
+          + " Otherwise retract this event, send the other one again, and give this one an id that"
+          + " is unique in the source.";
+
+  private final IngestContext context;
+
+  /** Those that precede {@code waitingState}. */
+  private List<PositionedRecord> earlierRecords = List.of();
+
+  private List<PositionedRecord> laterRecords = new ArrayList<>();
+  private @Nullable KafkaResumeState safeState;
+  private @Nullable KafkaResumeState waitingState;
+  private long waitingSinceMicros;
+
+  ContestedEvents(IngestContext context) {
+    this.context = context;
+  }
+
+  /** Throws {@link RecordStopException} beyond the limit, which only colliding ids reach. */
+  void addRecords(List<PositionedRecord> records) {
+    laterRecords.addAll(records);
+    if (earlierRecords.size() + laterRecords.size() > MAX_RECORD_COUNT) {
+      PositionedRecord record = records.getFirst();
+      throw new RecordStopException(
+          context.settings().topic(),
+          record.partition(),
+          record.offset(),
+          ("for over %d records, %s If ids are unique only for each key, correct the producer, start a"
+                  + " new --writer with --start-from, and load the earlier events with --mode replace.")
+              .formatted(MAX_RECORD_COUNT, describeProblem()),
+          Progress.NONE);
+    }
+  }
+
+  /** {@code writeRecords} returns those of its records that are still contested. */
+  void retryRecords(UnaryOperator<List<PositionedRecord>> writeRecords) {
+    earlierRecords = writeRecords.apply(earlierRecords);
+    laterRecords = new ArrayList<>(writeRecords.apply(laterRecords));
+  }
+
+  /**
+   * Returns the latest state that no contested record precedes. The first {@code state} must
+   * precede all records.
+   */
+  KafkaResumeState selectSafeState(KafkaResumeState state) {
+    if (earlierRecords.isEmpty() && laterRecords.isEmpty()) {
+      safeState = state;
+      waitingState = null;
+    } else if (earlierRecords.isEmpty()) {
+      safeState = waitingState == null ? safeState : waitingState;
+      waitingState = state;
+      waitingSinceMicros = context.getClusterMicros();
+      earlierRecords = laterRecords;
+      laterRecords = new ArrayList<>();
+    } else if (state.interval().watermarkMicros() > waitingSinceMicros) {
+      // The whole topic has been read since, so no resolving record was waiting in it.
+      waitingSinceMicros = Long.MAX_VALUE;
+      PositionedRecord record = earlierRecords.getFirst();
+      LOG.error(
+          "The watermark stays before {}, because {}",
+          RecordStopException.formatPosition(
+              context.settings().topic(), record.partition(), record.offset()),
+          describeProblem());
+    }
+    return Objects.requireNonNull(safeState);
+  }
+
+  private String describeProblem() {
+    SourceDefinition source = context.source().definition();
+    return PROBLEM.formatted(source.requireEvents().idField());
+  }
+}

@@ -1,0 +1,22 @@
+# A delete and a row contradict each other unnoticed (partly open)
+
+**Found by** the project itself, as two limits of [the check of deletes](known-delete-hides-later-record.md).
+
+**Symptom.** A record without a value hid a row that was sent later, or lost to one that was sent earlier, and the node did not stop.
+
+**Cause.** The node looks up the key and then writes, so another node could write in between. And a row that has lost to another row leaves no trace for a delete that is read later.
+
+**Fix.** For the race: a checked row carries a tag, which the primary removes. If the stored row then contradicts it by their record timestamps, the primary contests the row instead of saving it, and the node checks it again.
+Saving the row and reporting it was rejected, because a restart would find no evidence and pass. Storing the tag failed `IngestModelTest`, because a replay wrote other bytes.
+
+**Open.** The second cause. No fix was built; these were examined:
+
+| Way | Why not |
+|---|---|
+| Keep each late row until all partitions have passed its timestamp | No checkpoint could pass it meanwhile, and an uneven backlog has any number of them. It also misses a delete that its producer delays. |
+| At a delete, read the other partitions again from its timestamp | Nearly every delete is behind some partition, so a backlog would be read a quadratic number of times. |
+| Record the greatest losing timestamp in the stored row | A row's bytes would depend on other records. |
+
+**Test.** `RecordOrderTest.nodeStopsIfAnotherWritesAContradictingRecordJustAfterItsLookup` and `StreamRowTest.checkedDeleteIsContestedIfItWouldReplaceALaterRecord`. `RecordOrderTest.deleteStopsTheNodeAlsoIfAnEarlierRowHidesTheOneThatFollowsIt` is expected to fail.
+
+**Cost.** Under `tie_order: timestamp`, a second lookup and write for a delete or row that its key's stored row contradicts, as in a replay.
