@@ -43,3 +43,8 @@ The test's `batchBytes` of 1 KiB makes every batch limit a 64th of the product's
 | 0.4.1 without stops, either size | 1 to 24 | 42 to 50 | 0 |
 
 So the bound had held only for some seeds, in 0.4.0 too. The test keeps its bound and its traffic, uses the product's limits, and runs seeds 1 to 8 instead of seed 1. It no longer covers a backlog that exceeds a first entry, which is 16 KiB at those limits.
+
+## A memory fault lasts until the registry has a report
+
+Seed 18 failed with "refused without a memory fault". A filled store was cut off from the registry when its fault ended, and delegates renewed its lease, which the simulator took for a report of the freed memory.
+The registry rightly decided by its last report. `SimulatedStoreServer.createRenewalCheck` now counts only the registry's grants, as its comment already required.

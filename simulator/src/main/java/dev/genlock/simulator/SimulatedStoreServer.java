@@ -334,17 +334,22 @@ final class SimulatedStoreServer implements Server {
     }
   }
 
-  /** Returns a check of whether a lease request that is sent from now on has been granted. */
+  /**
+   * Returns a check of whether the registry has granted a lease request that is sent from now on. A
+   * delegate's grant does not count, because it carries no report.
+   */
   private BooleanSupplier createRenewalCheck() {
     SimulatedProcess process = host.findProcess();
     Supplier<@Nullable Lease> currentLease = newestLease;
-    long deadlineNanos = process == null ? 0 : process.getNanoTime() + LeaseTimes.LEASE_NANOS;
+    long endNanos = process == null ? 0 : process.getNanoTime() + LeaseTimes.LEASE_NANOS;
     return () -> {
       Lease lease = newestLease.get();
       boolean hasRestarted = !newestLease.equals(currentLease);
       return lease != null
           && lease.epoch() > 0
-          && (hasRestarted || (process != null && lease.isValid(deadlineNanos)));
+          && (hasRestarted
+              || (process != null
+                  && lease.registryEndMicros() > lease.getClusterTimeMicros(endNanos)));
     };
   }
 
