@@ -136,13 +136,7 @@ MUTATIONS = [
     ),
     Mutation(
         "event-head-sealed-during-read",
-        [
-            (
-                "AggregateReads",
-                "key.sealedVersion != KeyReference.getSealedVersion(cursor.reader.chunk)",
-                "false",
-            )
-        ],
+        [("AggregateReads", "key.sealedVersion != sealedVersion", "false")],
         "store",
         "AggregateReadsTest",
     ),
@@ -199,5 +193,17 @@ MUTATIONS = [
         [("SourceWriter", "&& !splitter.hasCopies()", "")],
         "simulator",
         "EventWriteTest",
+    ),
+    Mutation(
+        "event-cached-states-version",
+        [("CachedRow", " && cached.summaryVersion == readSummaryVersion", "")],
+        "store",
+        "AggregateReadsTest",
+    ),
+    Mutation(
+        "event-column-validity",
+        [("WordState", "!accumulator.isValid(batch.maxMagnitude)", "false")],
+        "store",
+        "ColumnScanTest",
     ),
 ]

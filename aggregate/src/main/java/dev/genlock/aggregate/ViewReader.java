@@ -37,6 +37,9 @@ public final class ViewReader {
     UNREADABLE
   }
 
+  /** Limits the heap that a {@link CachedRow} takes beyond its row. */
+  private static final int MAX_CACHED_WORD_COUNT = 64;
+
   /** The state of the columns that differ only in their windows. */
   private static final class SharedState {
     final State state;
@@ -96,6 +99,15 @@ public final class ViewReader {
   private byte[] copiedRow = {};
 
   private boolean isRowCopied;
+
+  /** Receives the states that a read takes from a summary, as far as they fit. */
+  private final long[] recordedStates = new long[MAX_CACHED_WORD_COUNT];
+
+  /** The states that replace the summary in the current read, or null. */
+  private long @Nullable [] cachedStates;
+
+  /** The words of the states that the current read has used, or more than fit if one has none. */
+  private int stateWordCount;
 
   public ViewReader(ViewAggregator view, BitSet selectedFeatures) {
     this.view = view;
@@ -210,6 +222,7 @@ public final class ViewReader {
 
   /** Computes the row from {@code rows}, which must be before the newest event. */
   public Outcome scanEvents(EventRows rows, int maxEventCount) {
+    cachedStates = null;
     return computeRow(rows, maxEventCount, null);
   }
 
@@ -218,11 +231,13 @@ public final class ViewReader {
    * other events in {@code rows}. Unless {@link SummaryWriter#canOmitEvents}, there must be none.
    */
   public Outcome readSummary(ViewSummary summary, EventRows rows) {
+    cachedStates = null;
     return computeRow(rows, Integer.MAX_VALUE, summary);
   }
 
   private Outcome computeRow(EventRows rows, int maxEventCount, @Nullable ViewSummary summary) {
     beginRow();
+    stateWordCount = 0;
     for (SharedState shared : states) {
       shared.state.clear();
     }
@@ -295,16 +310,15 @@ public final class ViewReader {
   private Outcome finishWithSummary(ViewSummary summary, int index) {
     int column = sortedColumns[index];
     int groupIndex = groupIndexes[column];
+    CompositeKernel kernel = view.groups[groupIndex].kernel;
     if (index == 0
         || groupIndexes[sortedColumns[index - 1]] != groupIndex
         || startMicros[sortedColumns[index - 1]] != startMicros[column]) {
-      Summary.ReadOutcome outcome =
-          summary.summaries[groupIndex].read(aggregates[column].window(), readMicros, result);
+      Summary.ReadOutcome outcome = readGroup(summary, column, kernel);
       if (outcome != Summary.ReadOutcome.COMPLETE) {
         return outcome == Summary.ReadOutcome.BUSY ? Outcome.BUSY : Outcome.DISCARDED;
       }
     }
-    CompositeKernel kernel = view.groups[groupIndex].kernel;
     State scanned = statesByColumn[column].state;
     if (kernel != null) {
       kernel.finishLane(laneIndexes[column], (WordState) scanned, readMicros, result);
@@ -314,15 +328,50 @@ public final class ViewReader {
     return Outcome.COMPLETE;
   }
 
+  /** Fills {@code result} from the group of {@code column}, which has {@code kernel}. */
+  private Summary.ReadOutcome readGroup(
+      ViewSummary summary, int column, @Nullable CompositeKernel kernel) {
+    int offset = stateWordCount;
+    int wordCount = kernel == null ? MAX_CACHED_WORD_COUNT + 1 : kernel.wordCount;
+    stateWordCount += wordCount;
+    if (cachedStates != null) {
+      System.arraycopy(cachedStates, offset, result.stateWords, 0, wordCount);
+      return Summary.ReadOutcome.COMPLETE;
+    }
+    Summary.ReadOutcome outcome =
+        summary.summaries[groupIndexes[column]].read(
+            aggregates[column].window(), readMicros, result);
+    if (stateWordCount <= MAX_CACHED_WORD_COUNT) {
+      System.arraycopy(result.stateWords, 0, recordedStates, offset, wordCount);
+    }
+    return outcome;
+  }
+
+  /** Returns the row in {@code cached} that has this reader's features and times, or null. */
+  public @Nullable CachedRow findCachedRow(@Nullable CachedRow cached, long summaryVersion) {
+    return cached == null
+        ? null
+        : cached.findRow(summaryVersion, validFromMicros, selectedFeatures, completeCount);
+  }
+
   /**
-   * Returns whether {@code cached} has the row for {@code version} of the key's events, which is
-   * then the row of a COMPLETE read.
+   * Like {@link #readSummary}, with the states of {@code cached}, a result of {@link
+   * #findCachedRow}. It does not access {@code summary}. Returns false unless the read is COMPLETE.
    */
-  public boolean tryReadCache(CachedRow cached, long version) {
-    byte[] found = cached.findRow(version, validFromMicros, selectedFeatures, completeCount);
-    if (found == null) {
+  public boolean tryReadCachedStates(CachedRow cached, ViewSummary summary, EventRows rows) {
+    cachedStates = cached.summaryStates;
+    return cachedStates != null && computeRow(rows, Integer.MAX_VALUE, summary) == Outcome.COMPLETE;
+  }
+
+  /**
+   * Returns whether {@code cached}, a result of {@link #findCachedRow}, is the row for {@code
+   * version} of the key's events, which is then the row of a COMPLETE read.
+   */
+  public boolean tryReadCachedRow(CachedRow cached, long version) {
+    if (cached.version != version) {
       return false;
     }
+    byte[] found = cached.row;
     length = found.length;
     if (copiedRow.length < length) {
       copiedRow = new byte[2 * length];
@@ -334,16 +383,25 @@ public final class ViewReader {
   }
 
   /** Returns {@code cached} with the row that was last computed, if that can be read again. */
-  public @Nullable CachedRow cacheRow(@Nullable CachedRow cached, long version) {
+  public @Nullable CachedRow cacheRow(
+      @Nullable CachedRow cached, long version, long summaryVersion) {
     return isCacheable
         ? new CachedRow(
             Arrays.copyOf(row.getBuffer(), length),
             version,
+            cachedStates != null ? cachedStates : copyRecordedStates(),
+            summaryVersion,
             validFromMicros,
             selectedFeatures,
             completeCount,
             cached)
         : cached;
+  }
+
+  private long @Nullable [] copyRecordedStates() {
+    return stateWordCount > 0 && stateWordCount <= MAX_CACHED_WORD_COUNT
+        ? Arrays.copyOf(recordedStates, stateWordCount)
+        : null;
   }
 
   private void beginRow() {

@@ -48,20 +48,19 @@ public final class AggregateReads {
     long firstRowCount = cursor.decodedRowCount;
     boolean isLarge = KeyReference.tryCopy(lookups, lookup, recordLength, record.chunk);
     LargeKey largeKey = isLarge ? largeKeys.findKey(record.chunk, key, keyOffset, keyLength) : null;
-    Outcome outcome;
-    if (isLarge && largeKey == null) {
-      outcome = Outcome.BUSY;
-    } else if (largeKey != null && tryReadCache(largeKey, selection.transform(), reader)) {
-      outcome = Outcome.COMPLETE;
-    } else {
+    KeySummary summary = largeKey == null ? null : largeKey.findSummary(selection.transform());
+    CachedRow cached = summary == null ? null : findCachedRow(summary, reader);
+    Outcome outcome = Outcome.COMPLETE;
+    if (cached == null || !reader.tryReadCachedRow(cached, KeyReference.getVersion(record.chunk))) {
       if (recordLength > 0) {
         lookups.copyRange(lookup, 0, recordLength, record.reserve(recordLength));
       }
       record.open(Math.max(0, recordLength));
-      outcome =
-          largeKey == null
-              ? scanKey(null, reader)
-              : readLargeKey(largeKey, selection.transform(), reader);
+      if (largeKey == null) {
+        outcome = isLarge ? Outcome.BUSY : scanKey(null, reader);
+      } else if (summary == null || cached == null || !tryAddHead(summary, cached, reader)) {
+        outcome = readLargeKey(largeKey, selection.transform(), reader);
+      }
     }
     updateCount += (cursor.decodedRowCount - firstRowCount) * reader.getStateCount();
     isSummaryMissing = outcome == Outcome.TOO_MANY_EVENTS;
@@ -90,15 +89,27 @@ public final class AggregateReads {
     return reader;
   }
 
-  /** Needs only the {@link KeyReference} of {@code key} in the cursor, and not its head. */
-  private boolean tryReadCache(LargeKey key, ViewTransform view, ViewReader reader) {
-    KeySummary summary = key.findSummary(view);
-    CachedRow cached = summary == null ? null : summary.cachedRow;
-    if (summary != null && !summary.wasRead) {
+  /** Needs only the key's {@link KeyReference} in the cursor, and not its head. */
+  private @Nullable CachedRow findCachedRow(KeySummary summary, ViewReader reader) {
+    if (!summary.wasRead) {
       summary.wasRead = true;
     }
-    return cached != null
-        && reader.tryReadCache(cached, KeyReference.getVersion(cursor.reader.chunk));
+    return reader.findCachedRow(
+        summary.cachedRow, KeyReference.getSealedVersion(cursor.reader.chunk));
+  }
+
+  /**
+   * Needs no lock, because the states of {@code cached} belong to the open head and never change.
+   */
+  private boolean tryAddHead(KeySummary summary, CachedRow cached, ViewReader reader) {
+    cursor.selectRecord(null);
+    cursor.seekToEnd();
+    if (!reader.tryReadCachedStates(cached, summary.summary, cursor)) {
+      return false;
+    }
+    long version = KeyReference.getVersion(cursor.reader.chunk);
+    summary.cachedRow = reader.cacheRow(summary.cachedRow, version, cached.getSummaryVersion());
+    return true;
   }
 
   /** Reads {@code key}, whose record is open in the cursor. */
@@ -123,7 +134,8 @@ public final class AggregateReads {
   /** Returns null if a change of the sealed chunks has followed the record's lookup. */
   private @Nullable Outcome readResidentKey(LargeKey key, ViewTransform view, ViewReader reader) {
     long stamp = key.tryOptimisticRead();
-    if (stamp == 0 || key.sealedVersion != KeyReference.getSealedVersion(cursor.reader.chunk)) {
+    long sealedVersion = KeyReference.getSealedVersion(cursor.reader.chunk);
+    if (stamp == 0 || key.sealedVersion != sealedVersion) {
       return null;
     }
     long version = KeyReference.getVersion(cursor.reader.chunk);
@@ -133,7 +145,7 @@ public final class AggregateReads {
     if (!key.validate(stamp) || !key.isResident()) {
       return null;
     } else if (summary != null && outcome == Outcome.COMPLETE) {
-      summary.cachedRow = reader.cacheRow(summary.cachedRow, version);
+      summary.cachedRow = reader.cacheRow(summary.cachedRow, version, sealedVersion);
     }
     return outcome;
   }

@@ -27,7 +27,7 @@ final class KeySummary {
   /** Set by a read that needs what the summary has discarded. */
   volatile boolean isOutdated;
 
-  /** Set by reads. It includes the head, and has the version of a {@link KeyReference}. */
+  /** Set by reads. It includes the head, and has both versions of a {@link KeyReference}. */
   @Nullable CachedRow cachedRow;
 
   long byteCount;

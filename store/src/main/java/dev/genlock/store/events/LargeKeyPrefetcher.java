@@ -18,7 +18,8 @@ public final class LargeKeyPrefetcher {
   private final @Nullable LargeKey[] keys = new LargeKey[LookupBatch.WINDOW_SIZE];
   private final KeySummary[] summaries = new KeySummary[MAX_SUMMARY_COUNT];
   private final long[] versions = new long[LookupBatch.WINDOW_SIZE];
-  private final long[] summaryVersions = new long[MAX_SUMMARY_COUNT];
+  private final long[] sealedVersions = new long[LookupBatch.WINDOW_SIZE];
+  private final int[] summaryKeyIndexes = new int[MAX_SUMMARY_COUNT];
   private final byte[] reference = new byte[KeyReference.SIZE + Long.BYTES];
   private int keyCount;
 
@@ -35,6 +36,7 @@ public final class LargeKeyPrefetcher {
   /** Adds the key of a record that starts with a {@link KeyReference}. */
   void addReference(byte[] record, LargeKeyIndex index) {
     versions[keyCount] = KeyReference.getVersion(record);
+    sealedVersions[keyCount] = KeyReference.getSealedVersion(record);
     keys[keyCount++] = index.findCandidate(record);
   }
 
@@ -65,7 +67,7 @@ public final class LargeKeyPrefetcher {
       if (key != null) {
         for (KeySummary summary : key.summaries) {
           summaries[summaryCount] = summary;
-          summaryVersions[summaryCount] = versions[index];
+          summaryKeyIndexes[summaryCount] = index;
           summaryCount = Math.min(summaryCount + 1, MAX_SUMMARY_COUNT - 1);
         }
       }
@@ -75,8 +77,9 @@ public final class LargeKeyPrefetcher {
     for (int index = 0; index < summaryCount; index++) {
       KeySummary summary = summaries[index];
       CachedRow cached = isWrite ? null : summary.cachedRow;
-      if (cached != null && cached.getVersion() == summaryVersions[index]) {
-        sum += cached.prefetch();
+      int keyIndex = summaryKeyIndexes[index];
+      if (cached != null && cached.getSummaryVersion() == sealedVersions[keyIndex]) {
+        sum += cached.prefetch(versions[keyIndex]);
       } else {
         summaries[uncachedCount++] = summary;
       }

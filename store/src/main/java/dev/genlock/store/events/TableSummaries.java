@@ -26,7 +26,7 @@ final class TableSummaries {
   private static final int MAX_OPTIONAL_BACKLOG = 256;
 
   /** The heap of a resident key, a {@link KeySummary} and its cached row. */
-  private static final int SUMMARY_OVERHEAD_BYTES = 512;
+  private static final int SUMMARY_OVERHEAD_BYTES = 1024;
 
   /**
    * A summary may copy a value, so an update counts once more for each this many bytes of a row.

@@ -176,6 +176,31 @@ class AggregateReadsTest {
     assertThat(readValue(0, 0)).isEqualTo(0L);
   }
 
+  /** All features together have too many states for the cache, and the others do not. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void cachedStatesEqualAScanAfterEachWriteForAlternatingSelections(int seed) {
+    maintainView(TOTALS);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<AggregateSelection> selections = new ArrayList<>(List.of(TOTALS));
+    for (int count = 0; count < 2 * seed; count++) {
+      long[] mask = {random.nextLong(1, 256)};
+      selections.add(new AggregateSelection(TOTALS.transform(), BitSet.valueOf(mask)));
+    }
+    for (int id = 0; id < 3000; id++) {
+      nowMicros += random.nextInt(20_000);
+      long ageMicros = random.nextInt(20) == 0 ? random.nextLong(5 * SECOND) : 0;
+      putEvent(0, nowMicros - ageMicros, id, random.nextInt(9999) / 10.0, "t");
+      updateSummaries();
+      runSlices(random.nextInt(2));
+      completeSinceMicros = random.nextInt(50) == 0 ? nowMicros - 30 * SECOND : Long.MIN_VALUE;
+      selection = selections.get(random.nextInt(selections.size()));
+
+      assertThat(readRow(reads, 0)).as("after event %d", id).isEqualTo(scanRow(0));
+    }
+    assertThat(hasBuiltSummary(0)).isTrue();
+  }
+
   @Test
   void cachedRowIsNotReturnedForOtherFeaturesOrWithItsOldWatermark() {
     maintainView(TOTALS);
