@@ -10,6 +10,7 @@ import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.scheduling.ThreadAffinity;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,16 +82,35 @@ final class LoadRunner {
       // Loops with two clients would saturate while those with one left their CPUs half idle.
       maxLoopCount *= 2;
     }
+    List<EventLoop> readLoops = new ArrayList<>();
     for (int[] clients : share.assignReadClients(spec.reads().clientCount(), maxLoopCount)) {
       EventLoop loop = network.createLoop(READ_LOOP_PREFIX + readLoads.size());
+      readLoops.add(loop);
       readLoads.add(new ReadLoad(workload, target, loop, clients, versions, random.split()));
     }
     writeLoads.forEach(WriteLoad::waitUntilOpen);
     readLoads.forEach(ReadLoad::waitUntilOpen);
+    // Not earlier, because the threads that opening a client starts would inherit a loop's CPU.
+    pinLoops(readLoops);
     openSeconds =
         Map.of(
             "worker " + share.index() + " on " + machines.name(),
             (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  /**
+   * Divides {@code loops}, the costliest of which come first, among the CPUs unless one is spare.
+   * Linux balances their number, so the costliest would often share a CPU and fall behind.
+   */
+  private static void pinLoops(List<EventLoop> loops) {
+    List<Integer> cpus = ThreadAffinity.readAllowedCpus();
+    if (cpus.isEmpty() || loops.size() < cpus.size()) {
+      return;
+    }
+    for (int index = 0; index < loops.size(); index++) {
+      int cpu = cpus.get(WorkerShare.getLoopIndex(index, cpus.size()));
+      loops.get(index).execute(() -> ThreadAffinity.pinCurrentThread(cpu));
+    }
   }
 
   /** Makes one run, and returns when its calls have completed. */

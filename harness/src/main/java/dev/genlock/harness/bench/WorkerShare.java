@@ -51,7 +51,7 @@ public record WorkerShare(int index, int count, int writerCount) {
         .toList();
   }
 
-  private static int getLoopIndex(int rank, int loopCount) {
+  static int getLoopIndex(int rank, int loopCount) {
     return rank / loopCount % 2 == 0 ? rank % loopCount : loopCount - 1 - rank % loopCount;
   }
 }
