@@ -3,83 +3,77 @@ package dev.genlock.core.row;
 import dev.genlock.core.definition.ValueType;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Copies selected numbers and bools of generation rows into primitive arrays. Immutable.
- *
- * <p>Masks select a feature's type and apply its null bit, because branches on them would be
- * mispredicted several times in each row. See journal/client-read-cost.md.
- */
+/** Copies selected numbers and bools of generation rows into primitive arrays. Immutable. */
 public final class NumberDecoder {
-  private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
-
-  // The fields of a step. Its low 6 bits are those by which the slot is narrower than a long.
-  private static final int OUTPUT_INDEX_SHIFT = 6;
-  private static final int NULL_BIT_SHIFT = 24;
-  private static final int WORD_OFFSET_SHIFT = 42;
-  private static final int FIELD_MASK = (1 << 18) - 1;
-  private static final int NOT_NUMERIC_SHIFT = 62;
-  private static final long INTEGER_FLAG = 1L << 63;
+  private static final int FLOAT32 = 0;
+  private static final int FLOAT64 = 1;
+  private static final int INT64 = 2;
+  private static final int INT32 = 3;
+  private static final int BOOL = 4;
+  private static final int NOT_NUMERIC = 5;
+  private static final int KIND_COUNT = 6;
 
   private final RowLayout layout;
 
-  /** One for each selected feature, those of type float32 first. */
+  /**
+   * The end of each kind's steps, and then the steps, sorted by kind. A step is a feature's slot
+   * offset and its index in the vector. They are in one array to save cache misses.
+   */
   private final long[] steps;
 
-  private final int float32Count;
+  /** The column of each step. */
+  private final int[] stepColumns;
+
+  private final int bitmapSize;
 
   /** Selects each of {@code columns}, to be written at the corresponding output index. */
   public NumberDecoder(RowLayout layout, int[] columns, int[] outputIndexes) {
     this.layout = layout;
-    steps = new long[columns.length];
-    int start = 0;
-    int end = columns.length;
-    for (int i = 0; i < columns.length; i++) {
-      int index = layout.getType(columns[i]) == ValueType.FLOAT32 ? start++ : --end;
-      steps[index] = encodeStep(columns[i], outputIndexes[i]);
+    bitmapSize = layout.getSlotOffset(0) - layout.getHeaderSize();
+    steps = new long[KIND_COUNT + columns.length];
+    stepColumns = new int[columns.length];
+    int position = KIND_COUNT;
+    for (int kind = 0; kind < KIND_COUNT; kind++) {
+      for (int i = 0; i < columns.length; i++) {
+        if (getKind(layout.getType(columns[i])) == kind) {
+          stepColumns[position - KIND_COUNT] = columns[i];
+          steps[position++] =
+              (long) layout.getSlotOffset(columns[i]) << Integer.SIZE | outputIndexes[i];
+        }
+      }
+      steps[kind] = position;
     }
-    float32Count = start;
   }
 
-  private long encodeStep(int column, int outputIndex) {
-    ValueType type = layout.getType(column);
-    int slotEnd = layout.getSlotOffset(column + 1);
-    int slotWidth = slotEnd - layout.getSlotOffset(column);
-    // The word that ends with the slot lies within the row, which starts with a longer header.
-    return (Long.SIZE - Byte.SIZE * slotWidth)
-        | (long) outputIndex << OUTPUT_INDEX_SHIFT
-        | (long) layout.getNullBitOffset(column) << NULL_BIT_SHIFT
-        | (long) (slotEnd - Long.BYTES) << WORD_OFFSET_SHIFT
-        | (isNumeric(type) ? 0 : 1L << NOT_NUMERIC_SHIFT)
-        | (type == ValueType.FLOAT64 ? 0 : INTEGER_FLAG);
-  }
-
-  public static boolean isNumeric(ValueType type) {
+  private static int getKind(ValueType type) {
     return switch (type) {
-      case FLOAT32, FLOAT64, INT64, INT32, BOOL -> true;
-      default -> false;
+      case FLOAT32 -> FLOAT32;
+      case FLOAT64 -> FLOAT64;
+      case INT64 -> INT64;
+      case INT32 -> INT32;
+      case BOOL -> BOOL;
+      default -> NOT_NUMERIC;
     };
   }
 
-  /** {@code column} must be numeric, and not null in the row. */
+  public static boolean isNumeric(ValueType type) {
+    return getKind(type) != NOT_NUMERIC;
+  }
+
   public double getNumber(byte[] row, int rowOffset, int column) {
-    long step = encodeStep(column, 0);
-    return Double.longBitsToDouble(
-        layout.getType(column) == ValueType.FLOAT32
-            ? readFloat32(step, row, rowOffset)
-            : readOtherNumber(step, row, rowOffset));
+    return readNumber(
+        getKind(layout.getType(column)), row, rowOffset + layout.getSlotOffset(column));
   }
 
-  /** Returns the bits of the value as a double. */
-  private static long readFloat32(long step, byte[] row, int rowOffset) {
-    int offset = rowOffset + getField(step, WORD_OFFSET_SHIFT) + Integer.BYTES;
-    return Double.doubleToRawLongBits(LittleEndian.getFloat(row, offset));
-  }
-
-  /** Returns the bits of the value as a double. */
-  private static long readOtherNumber(long step, byte[] row, int rowOffset) {
-    // A shift uses only the low 6 bits of its distance.
-    long slot = LittleEndian.getLong(row, rowOffset + getField(step, WORD_OFFSET_SHIFT)) >> step;
-    return selectBits(step >> (Long.SIZE - 1), Double.doubleToRawLongBits((double) slot), slot);
+  private static double readNumber(int kind, byte[] row, int offset) {
+    return switch (kind) {
+      case FLOAT32 -> LittleEndian.getFloat(row, offset);
+      case FLOAT64 -> LittleEndian.getDouble(row, offset);
+      case INT64 -> (double) LittleEndian.getLong(row, offset);
+      case INT32 -> LittleEndian.getInt(row, offset);
+      case BOOL -> row[offset];
+      default -> Double.NaN;
+    };
   }
 
   /**
@@ -103,8 +97,8 @@ public final class NumberDecoder {
   /** Sets the selected features to NaN and false. */
   public void clearNumbers(
       double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
-    for (long step : steps) {
-      setOutput(step, 0, 1, doubles, floats, valid, outputOffset);
+    for (int i = KIND_COUNT; i < steps.length; i++) {
+      setOutput(steps[i], Double.NaN, false, doubles, floats, valid, outputOffset);
     }
   }
 
@@ -120,49 +114,53 @@ public final class NumberDecoder {
       boolean[] valid,
       int outputOffset) {
     long[] plan = steps;
-    int i = 0;
-    for (int end = float32Count; i < end; i++) {
-      long step = plan[i];
-      long bits = readFloat32(step, row, rowOffset);
-      setOutput(step, bits, getNullBit(step, row, rowOffset), doubles, floats, valid, outputOffset);
+    int i = KIND_COUNT;
+    for (int end = (int) plan[FLOAT32]; i < end; i++) {
+      float value = LittleEndian.getFloat(row, rowOffset + (int) (plan[i] >>> Integer.SIZE));
+      setOutput(plan[i], value, true, doubles, floats, valid, outputOffset);
     }
-    for (; i < plan.length; i++) {
-      long step = plan[i];
-      long bits = readOtherNumber(step, row, rowOffset);
-      int missingBit = getNullBit(step, row, rowOffset) | ((int) (step >>> NOT_NUMERIC_SHIFT) & 1);
-      setOutput(step, bits, missingBit, doubles, floats, valid, outputOffset);
+    for (int kind = FLOAT64; i < plan.length; i++) {
+      while (i == plan[kind]) {
+        kind++;
+      }
+      double value = readNumber(kind, row, rowOffset + (int) (plan[i] >>> Integer.SIZE));
+      setOutput(plan[i], value, kind != NOT_NUMERIC, doubles, floats, valid, outputOffset);
+    }
+    int bitmapOffset = rowOffset + RowHeader.GENERATION_HEADER_SIZE;
+    if (hasNull(row, bitmapOffset)) {
+      int[] columns = stepColumns;
+      for (int step = 0; step < columns.length; step++) {
+        if ((row[bitmapOffset + (columns[step] >>> 3)] & (1 << (columns[step] & 7))) != 0) {
+          setOutput(
+              plan[KIND_COUNT + step], Double.NaN, false, doubles, floats, valid, outputOffset);
+        }
+      }
     }
   }
 
-  private static int getNullBit(long step, byte[] row, int rowOffset) {
-    int bitOffset = getField(step, NULL_BIT_SHIFT);
-    return row[rowOffset + (bitOffset >>> 3)] >>> (bitOffset & 7) & 1;
+  private boolean hasNull(byte[] row, int bitmapOffset) {
+    for (int i = 0; i < bitmapSize; i++) {
+      if (row[bitmapOffset + i] != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Writes the double with {@code bits} if {@code missingBit} is 0, and NaN if it is 1. */
   private static void setOutput(
       long step,
-      long bits,
-      int missingBit,
+      double value,
+      boolean isValid,
       double @Nullable [] doubles,
       float @Nullable [] floats,
       boolean[] valid,
       int outputOffset) {
-    int outputIndex = outputOffset + getField(step, OUTPUT_INDEX_SHIFT);
-    double value = Double.longBitsToDouble(selectBits(-missingBit, NAN_BITS, bits));
-    valid[outputIndex] = missingBit == 0;
+    int outputIndex = outputOffset + (int) step;
+    valid[outputIndex] = isValid;
     if (doubles != null) {
       doubles[outputIndex] = value;
     } else if (floats != null) {
       floats[outputIndex] = (float) value;
     }
-  }
-
-  private static int getField(long step, int shift) {
-    return (int) (step >>> shift) & FIELD_MASK;
-  }
-
-  private static long selectBits(long mask, long bitsIfSet, long bitsIfClear) {
-    return bitsIfClear ^ ((bitsIfSet ^ bitsIfClear) & mask);
   }
 }
