@@ -63,3 +63,26 @@ Three alternated runs of a throwaway driver with one client, on a machine at a l
 
 Not tried: sending from the caller's thread, which would save the first wake-up, and resolving a feature's row once per vector instead of in each getter.
 Mixed batch sizes and bursts were not profiled.
+
+## Later attempts
+
+The client with the 256 quietest deployments of `dense.yaml` took 10 µs per vector on a busy Intel Xeon VM, about a third more user time than a client of one deployment. Its loop's shares were:
+the benchmark's checker and its getters 27%, `copyTo` 12%, starting the call 11%, taking the rows out of the reply 6%, statistics 5%, clocks 5% and the kernel 5%.
+
+The variants ran at the same time, with their loops on one CPU, against one store. None is kept.
+
+| Change | CPU time of the loop, against the old code |
+|---|---|
+| `NumberDecoder` selects types and applies null bits with masks, from one array (2128b14b, reverted) | 0.99; the same for ranking calls |
+| One int per feature for its decoder and column, instead of a reference and an int | 1.00 |
+| The parallel collector with huge pages instead of ZGC | 0.95, on two CPUs |
+| The stores' compiler options; ordinary ones, whose traps stall a run | 0.97; 0.93, for a client of few deployments |
+| Compact object headers, and huge pages for compiled code | 0.98, likewise |
+
+I landed the decoder because its share of the profile fell from 12.9 to 10.6%. A benchmark of decoding alone then showed that branches win when the predictor can learn the layouts, which is the usual case of a model server:
+
+| Manifests of the client | ns per vector with branches | With masks |
+|---|---|---|
+| 256 | 1,450 to 1,690 | 1,260 to 1,500 |
+| 10 | 790 to 930 | 760 to 910 |
+| 1 | 370 to 590 | 490 to 680 |

@@ -20,10 +20,30 @@ That corresponds to 1.3 to 1.4M vectors/s on the whole machine. A script changed
 
 The cluster's first window, with cold compilers, is left out. It had the variant of the last row but one, and p99 of 17 ms.
 
-- **Pinning the read loops** cuts the time of the slowest reads in sockets to a third.
+- **Pinning the read loops** cuts the time of the slowest reads in sockets to less than half. It has a cost where registry nodes share the stores' CPUs, as in the benchmark:
+  they get what the read loops leave, and the mass promotion took 1.5 to 2.5 s instead of 1.0 to 1.3 in the comparable windows. A part of the gain is that this work is spread out.
+- **Pinning the load process's loops** removes most late starts. It is a change of the benchmark, no gain of the product, and applies to the peers too.
 - **The short slice** shows no gain in this table. In an earlier run at 800,000 vectors/s with slices of 1.5 ms, that time was 4.5 and 5.7 ms, against 8.8, 11.6 and 6.7 without.
   It is kept because a pinned loop that wakes cannot move to an idle CPU, and would wait for the rest of a background thread's slice of 2.8 ms.
 - Nice -15 is not kept. The node loops then waited twice as long, write p50 rose from 12 to between 15 and 18 ms, and the systemd unit permits only -10.
+
+A repetition that varied the load loops' slices was spoiled by other work on its CPUs, so they keep the default priority and slice.
+
+## On the whole machine
+
+32 AMD EPYC vCPUs, with six stores, 100,000 customers and the first changes that make a rollout cheaper. Each run had a warm-up of 20 s, and one window of 8 s with the mass rollout for each rate.
+The variants alternated, twice each. The pinned ones also had the [decoder without branches](client-read-cost.md#later-attempts). No answer was wrong.
+
+| Variant | Most steal in a window, % | Read p99 at 1.2M vectors/s, ms | 1.5M | 1.8M | 2.1M |
+|---|---|---|---|---|---|
+| Nothing pinned | 7; 4 | 108; 65 | 43; 67 | 173; 126 | 129; 311 |
+| **Read loops and load loops pinned** | 2; 23 | 15; 197 | 17; 17 | 24; 42 | 78; 56 |
+| The same, with one load loop per CPU instead of per client | 4; 32 | 137; 72 | 23; 100 | 18; failed | 210; failed |
+
+**No window met 10 ms.** The stores' CPUs were over 90% busy at every rate, because a read loop spends spare time on smaller batches. Their compilers still took 0.4 to 1.1 CPUs, and the node loops waited as long as they ran.
+With pinning, the slowest reads at 1.2 to 1.8M spent 14 to 27 ms in sockets in the quiet run, and started 1 to 6 ms late. The promotion was slow, so a rollback may have fallen after its window.
+
+One load loop per CPU takes 5 to 8% less CPU time, but a loop with two clients fell behind at 2.1M, so it is not kept.
 
 ## When a store pins
 

@@ -53,3 +53,25 @@ Ordinary options gave 0.81. Traps on a call site's new receiver class are back. 
 | G1 with huge pages; the parallel collector with them | 0.94; 0.92. Their pauses are [too long](read-capacity.md#tried-and-not-kept). |
 
 I had expected the first three changes to save a third. They removed instructions that ran in the shadow of cache misses.
+
+## A later profile
+
+A C program replayed 800,000 recorded requests of `dense.yaml`, 32 at a time, to real stores with 60,000 customers and six shards per keyspace. The stores took turns on one CPU of a busy Intel Xeon VM, and their replies had the same checksum.
+A read loop took 2.7 to 4.5 µs per vector, depending on the machine's other load.
+
+| Part | Share |
+|---|---|
+| Copy and project the rows | 36% |
+| Find them | 22% |
+| Routes, projectors, table descriptions and pending keys | 24% |
+| The kernel | 14% |
+
+The samples of the first part fell on 900 instructions, none with more than 1.2% of the loop's time. Table descriptions are at most 7%, which bounds the gain of one directory per node.
+One index per keyspace could halve only the misses on slots, a part of the 22%. Neither was built, because together they would not reach 2.8 µs from 3.8.
+
+| Option | Time |
+|---|---|
+| Compact object headers, and huge pages for compiled code | 0.98, 0.99 |
+| AVX2 only, without vectorization, unrolling, peeling and unswitching | 1.05 |
+
+The tables already use huge pages. ZGC's heap is shared memory, which gets none under the kernel's default settings.
