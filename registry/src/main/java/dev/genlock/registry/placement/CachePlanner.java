@@ -124,8 +124,7 @@ final class CachePlanner {
           dueRosters.stream()
               .filter(roster -> !draft.getTarget(roster).contains(node.id()))
               .toList();
-      long byteCount =
-          missing.stream().mapToLong(roster -> load.getShard(roster.shardId()).memoryBytes()).sum();
+      long byteCount = sumMemoryBytes(load, missing);
       if (!missing.isEmpty() && draft.hasFreeMemoryForCaches(node, missing.size(), byteCount)) {
         missing.forEach(roster -> draft.addCache(roster, node.id()));
         joiningIds.add(node.id());
@@ -160,21 +159,29 @@ final class CachePlanner {
       PlacementDraft draft, ClusterLoad load, List<List<Roster>> keyspaces, long nowNanos) {
     evictionNanos.values().removeIf(nanos -> nowNanos - nanos >= EVICTION_INTERVAL_NANOS);
     for (NodeInfo node : draft.getImage().nodes().values()) {
-      long excessBytes =
-          load.getMemoryCommittedBytes(node.id())
-              - CapacityModel.Limit.KEPT_CACHE.getBytes(node.memoryLimitBytes());
-      if (excessBytes <= 0 || evictionNanos.putIfAbsent(node.id(), nowNanos) != null) {
+      long usedBytes = load.getMemoryCommittedBytes(node.id());
+      if (usedBytes <= CapacityModel.Limit.KEPT_CACHE.getBytes(node.memoryLimitBytes())
+          || evictionNanos.putIfAbsent(node.id(), nowNanos) != null) {
         continue;
       }
-      for (int index = keyspaces.size() - 1; index >= 0 && excessBytes > 0; index--) {
-        for (Roster roster : keyspaces.get(index)) {
-          if (draft.getTarget(roster).hasCache(node.id())) {
-            draft.removeCaches(roster, node.id()::equals);
-            excessBytes -= load.getShard(roster.shardId()).memoryBytes();
-          }
+      for (List<Roster> rosters : keyspaces.reversed()) {
+        List<Roster> cached =
+            rosters.stream().filter(roster -> draft.getTarget(roster).hasCache(node.id())).toList();
+        long cacheBytes = sumMemoryBytes(load, cached);
+        if (usedBytes
+            > CapacityModel.getCacheLimitBytes(
+                cacheBytes, /* isCached= */ true, node.memoryLimitBytes())) {
+          cached.forEach(roster -> draft.removeCaches(roster, node.id()::equals));
+          usedBytes -= cacheBytes;
         }
       }
     }
+  }
+
+  private static long sumMemoryBytes(ClusterLoad load, List<Roster> rosters) {
+    return rosters.stream()
+        .mapToLong(roster -> load.getShard(roster.shardId()).memoryBytes())
+        .sum();
   }
 
   /** Chooses the caches of hot shards by the read rate that the targets assign to each node. */

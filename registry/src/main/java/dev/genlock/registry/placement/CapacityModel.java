@@ -19,6 +19,9 @@ public final class CapacityModel {
    */
   private static final long HEAP_BYTES_PER_REPLICA = 1 << 20;
 
+  /** A cache is small up to this share of a node's table memory. */
+  private static final double SMALL_CACHE_FRACTION = 0.01;
+
   /** The uses of memory, in the order in which they yield to each other. */
   public enum Limit {
     /** No cache is added beyond this. */
@@ -26,9 +29,12 @@ public final class CapacityModel {
     /** A node gives up its caches beyond this. */
     KEPT_CACHE(0.75),
     /**
-     * Optional copies: the moves that balance the nodes, and an automatic reshard's second copy.
+     * Optional copies: the moves that balance the nodes, an automatic reshard's second copy, and a
+     * new small cache.
      */
     REDISTRIBUTION(0.8),
+    /** A node gives up even its small caches beyond this. */
+    KEPT_SMALL_CACHE(0.85),
     /** Backfills, loads, rollbacks and requested reshards. The node itself stops them here. */
     BACKGROUND(MemoryLimits.BACKGROUND_FRACTION),
     /** Copies that restore the replication factor or empty a draining node. */
@@ -50,6 +56,17 @@ public final class CapacityModel {
   /** Returns the memory of {@code rowCount} rows whose keys and values have {@code byteCount}. */
   public static long getTableBytes(long rowCount, double byteCount) {
     return (long) Math.ceil(byteCount + (double) OVERHEAD_BYTES_PER_ROW * rowCount);
+  }
+
+  /**
+   * Returns the memory use up to which a node adds, or with {@code isCached} keeps, its caches of
+   * one keyspace. Small ones yield last: they save as many messages as large ones, and free little.
+   */
+  static long getCacheLimitBytes(long cacheBytes, boolean isCached, long memoryLimitBytes) {
+    boolean isSmall = cacheBytes <= SMALL_CACHE_FRACTION * memoryLimitBytes;
+    Limit newLimit = isSmall ? Limit.REDISTRIBUTION : Limit.NEW_CACHE;
+    Limit keptLimit = isSmall ? Limit.KEPT_SMALL_CACHE : Limit.KEPT_CACHE;
+    return (isCached ? keptLimit : newLimit).getBytes(memoryLimitBytes);
   }
 
   /** Returns the table memory of all nodes that may hold replicas, whether or not they are live. */

@@ -35,6 +35,11 @@ final class ClusterCapacity {
     return medianMemoryLimitBytes;
   }
 
+  /** See {@link ClusterLoad#computeMeasuredMemoryRatio}. */
+  double computeMeasuredMemoryRatio() {
+    return load.computeMeasuredMemoryRatio();
+  }
+
   /**
    * Returns whether the registry may start a reshard by itself. After a cancellation, a new attempt
    * without more memory would fail as the last did, or undo an operator's choice.

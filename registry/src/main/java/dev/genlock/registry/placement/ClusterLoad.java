@@ -58,6 +58,20 @@ final class ClusterLoad {
     return getMemoryUsedBytes(nodeId) + reservedBytes.getOrDefault(nodeId, 0L);
   }
 
+  /**
+   * Returns the memory that the nodes report, divided by their replicas' {@link Shard#memoryBytes},
+   * which allow for the worst case. It is at most 1, and 1 before the first report.
+   */
+  double computeMeasuredMemoryRatio() {
+    long usedBytes = samples.keySet().stream().mapToLong(getMemoryUsedBytes).sum();
+    long estimatedBytes =
+        samples.values().stream()
+            .flatMap(sample -> sample.replicas.values().stream())
+            .mapToLong(Shard::memoryBytes)
+            .sum();
+    return usedBytes > 0 && usedBytes < estimatedBytes ? (double) usedBytes / estimatedBytes : 1;
+  }
+
   void setReservedBytes(Map<String, Long> bytesByNode) {
     reservedBytes = bytesByNode;
   }

@@ -90,7 +90,8 @@ final class KeyspacePolicy {
   Map<Integer, KeyspaceLayout> computeLayouts(List<KeyspaceLoad> keyspaces) {
     Comparator<KeyspaceLoad> bySize = Comparator.comparingLong(KeyspaceLoad::memoryBytes);
     double usedBytes =
-        keyspaces.stream().mapToDouble(load -> load.memoryBytes() * getVoterShare(load)).sum();
+        keyspaces.stream().mapToDouble(load -> load.memoryBytes() * getVoterShare(load)).sum()
+            * capacity.computeMeasuredMemoryRatio();
     Map<Integer, KeyspaceLayout> layouts = new LinkedHashMap<>();
     for (KeyspaceLoad load :
         keyspaces.stream()
@@ -98,9 +99,10 @@ final class KeyspacePolicy {
                 Comparator.comparing((KeyspaceLoad load) -> !isRead(load)).thenComparing(bySize))
             .toList()) {
       double addedBytes = load.memoryBytes() * (1 - getVoterShare(load));
-      CapacityModel.Limit limit =
-          load.isCached() ? CapacityModel.Limit.KEPT_CACHE : CapacityModel.Limit.NEW_CACHE;
-      boolean fits = usedBytes + addedBytes <= limit.getBytes(capacity.getMedianMemoryLimitBytes());
+      boolean fits =
+          usedBytes + addedBytes
+              <= CapacityModel.getCacheLimitBytes(
+                  (long) addedBytes, load.isCached(), capacity.getMedianMemoryLimitBytes());
       boolean isLargest =
           keyspaces.stream()
               .noneMatch(

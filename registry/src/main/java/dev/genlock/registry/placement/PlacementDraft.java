@@ -101,7 +101,9 @@ final class PlacementDraft {
    */
   boolean hasFreeMemoryForCaches(NodeInfo node, int shardCount, long byteCount) {
     return replicaCounts.getOrDefault(node.id(), 0) + shardCount <= maxReplicaCount
-        && hasFreeMemory(node, byteCount, CapacityModel.Limit.NEW_CACHE);
+        && getCommittedBytes(node.id()) + byteCount
+            <= CapacityModel.getCacheLimitBytes(
+                byteCount, /* isCached= */ false, node.memoryLimitBytes());
   }
 
   private boolean hasFreeMemory(NodeInfo node, long byteCount, CapacityModel.Limit limit) {

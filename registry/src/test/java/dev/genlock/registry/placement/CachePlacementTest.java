@@ -216,6 +216,37 @@ class CachePlacementTest {
   }
 
   @Test
+  void smallKeyspaceIsCachedAndKeptWhereLargeOnesAreNot() {
+    long limitBytes = FakeStoreNode.MEMORY_LIMIT_BYTES;
+    loads.put(CUSTOMERS, new FakeStoreNode.ShardLoad(limitBytes * 13 / 10, 100_000, 30_000));
+    startCluster(6);
+    setMemoryUse(limitBytes * 7 / 10);
+    registry.loop.runForMillis(30_000);
+    assertThat(getReaderCounts(ZONES)).containsOnly(6);
+    assertThat(getReaderCounts(COURIERS)).containsOnly(3);
+
+    setMemoryUse(limitBytes * 82 / 100);
+    registry.loop.runForMillis(30_000);
+    assertThat(getReaderCounts(ZONES)).containsOnly(6);
+
+    setMemoryUse(limitBytes * 86 / 100);
+    registry.loop.runForMillis(30_000);
+    assertThat(getReaderCounts(ZONES)).containsOnly(3);
+  }
+
+  @Test
+  void cachesFitIntoTheMeasuredMemoryAlthoughTheEstimateIsHigher() {
+    long limitBytes = FakeStoreNode.MEMORY_LIMIT_BYTES;
+    loads.put(CUSTOMERS, new FakeStoreNode.ShardLoad(limitBytes * 12 / 10, 100_000, 30_000));
+    startCluster(6);
+    setMemoryUse(limitBytes * 48 / 100);
+
+    registry.loop.runForMillis(30_000);
+
+    assertThat(getReaderCounts(COURIERS)).containsOnly(6);
+  }
+
+  @Test
   void hotShardOfTheLargestKeyspaceGetsMoreReaders() {
     startCluster(12, TestRegistry::createKeyspace);
     for (FakeStoreNode store : registry.stores.values()) {
