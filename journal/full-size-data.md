@@ -17,6 +17,7 @@ With six cores each they stay below the 256 store cores of the ranking target. T
 ## The run
 
 Commit 827f3919 (the servers of 5cdc94db) ran `full-size.yaml` once, with 36 shards for each keyspace, `--caches hot_shards` and no rollouts. No answer was wrong.
+The replace used `genlock bench replace`, which no release has. Commit b2fffbfe has it.
 
 | Machines | Cores each |
 |---|---|
