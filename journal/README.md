@@ -147,6 +147,7 @@ Each file records one design decision: the problem, the options with their measu
 - [One library for windowed aggregates](aggregate-library.md)
 - [An independent test of windowed aggregates](aggregate-testing.md)
 - [Events under load](event-capacity.md)
+- [Reads of aggregates under a stream of events](aggregate-reads.md)
 - [Event sources in the catalog, and their watermarks](event-sources.md)
 - [Events in the store](event-tables.md)
 - [Bounding the cost of expressions](expression-cost.md)
