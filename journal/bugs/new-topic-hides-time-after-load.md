@@ -11,7 +11,7 @@ If that is over `max_idle` after the loads' end, and an input states no start, r
 
 Two simpler rules were rejected. Dating the topic by its first read would refuse every export that precedes the node's start. Making the first record each input's own start would give a source a gap whenever it gets a second topic.
 
-The oracle found the same mistake in a stalled input: its start still dated the history after a load that it had not reached.
+A stalled input had the same mistake: its start still dated the history after a load that it had not reached. The oracle also found that a session which filled a hole did not join the period before it.
 
 **Test.** `EventCoverageOracleTest`, which fails on the former code. `EventSourceTest.topicThatBeganLongAfterALoadLeavesTheTimeInBetweenIncomplete` and the five tests after it, and `StatedIntervalTest.firstRecordsOfThePartitionsDateTheTopic`.
 

@@ -81,6 +81,7 @@ def manifest(cluster, client):
         f"--as-of={(now - timedelta(hours=2)).isoformat()}",
         f"--complete-since={(now - timedelta(days=30)).isoformat()}",
     )
+    client.declare_source_complete("purchases@1", until=None, reason="no order since the export")
     client.write_rows("purchases@1", pd.DataFrame([create_order("first", 1, now, 1.0)]))
     reader = client.open_reader("fraud", promoted)
     wait_for_status(reader, "PRESENT")

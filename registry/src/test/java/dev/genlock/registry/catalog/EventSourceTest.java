@@ -612,6 +612,7 @@ class EventSourceTest extends DataVersionFixture {
   void repairOfALoadedEventIsNoProgressEvenRightAfterTheLoad() {
     Instant asOf = getNow();
     loadEvents(asOf.minus(DAY), asOf);
+    advanceTime(MINUTE);
     push(1, asOf.minus(HOUR));
     advanceTime(MINUTE);
     assertWatermark(asOf);
