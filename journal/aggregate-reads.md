@@ -36,12 +36,16 @@ An apply also published its keys without the mark that makes reads wait, so thos
 |---|---|
 | A read waits on its read loop while an apply is due or running (`HeldReads`) | Reads that reach the node loop for a decided entry: 3,900 a second to 3 to 38. Mean hold, with the next change: 21 to 12 ms, and 4.5 in the quietest period. |
 | The reference clock is queried every 10 ms instead of 50, within the same total of 4,000 a second | Width of the interval: 2.5 to 1.1 ms. It costs the node loop under 1%. |
-| The warm-up at a start reads aggregates, and builds and evicts summaries | In the first seconds of load, 84% of the read loops' samples were in optimized code, and then 98%. |
+| The warm-up at a start reads aggregates, and builds and evicts summaries | Reads that the stores failed in the first seconds: 38,000 and 54,000 to none; see below |
 | A scan decodes a chunk at once, and each function adds a column in one loop | 60 events: 5.2 to 3.7 µs. 15 events: 1.92 to 1.86. 2 events: 0.72 to 0.75. |
 | It decodes only the words up to its last input, and a cached row needs no copy of the head | 60 events: 3.70 to 3.64 µs. 15 events: 1.86 to 1.54. A cached row: 0.21 to 0.19. |
 | A cached row keeps the states that it took from the summary | First read after a write, in three runs: 4.1, 3.6 and 4.1 to 3.5, 3.0 and 2.4 µs |
 
 Times per key are from `EventTableBenchmark` with a store's JVM options. The versions ran at the same time on neighboring CPUs. Scans and cached rows give the least of 201 rounds.
+
+The warm-up was compared in two alternating pairs of runs: three stores, 50,000 vectors/s and 5,000 events/s, measured from the first second.
+The stores' part of a read at p99 was 94 and 17 ms without it, and 1.8 and 1.1 ms with it. The load generator was cold in both, and started reads up to a second late.
+It costs every start, also without aggregates: a complete warm-up took 13.1 to 15.1 s of the process's CPU time instead of 10.7 to 12.2.
 
 A held read begins again like a new one, so it needs no argument about linearizability. Another shard can block that attempt, as it did for 8 to 16% of them.
 After three holds the read goes to the shard loop, which answers it at the next attempt.
@@ -66,13 +70,13 @@ One window of each run also lost 50 to 125 ms on all node loops at once, to the 
 
 - **The caches join during the first 30 s of the load.** Until then a vector takes up to three messages, and the node loops also copy snapshots. The compiler takes half a core for as long. The warm-up's failed reads belong to this phase.
 - **Reads of hot keys wait for the node loop.** At 0.55 to 0.8 cores, with applies of 3 ms, it holds a tenth of the reads for 8 to 20 ms on average.
-- **Beside two pinned read loops of its own weight, the node loop gets only half a core.** A script switched the variants of one cluster, with three windows of 3 s for each:
+- **Beside two pinned read loops of its own weight, the node loop gets only half a core.** A script switched the variants of one cluster, with three windows of 3 s for each. The cores are those of one store, from periods of 5 s that overlap the windows:
 
 | Read loops | Node loop | Its cores | Rows saved, of 162,500 a second | Read p99, ms |
 |---|---|---|---|---|
 | Pinned | The same weight | 0.46 to 0.53 | 85,000 to 111,000 | 209, 87, 34 |
 | Pinned | Nice -16 | 0.58 to 0.64 | 87,000 to 134,000 | 100, 403, 87 |
-| Not pinned | Nice -14 | 0.57 to 0.59 | 106,000 to 131,000 | 102, 109, 48 |
+| Not pinned | Nice -14 | 0.55 to 0.64 | 106,000 to 131,000 | 102, 109, 48 |
 | Both on one CPU | On the other | 0.66 to 0.81 | 107,000 to 153,000 | 70, 44, 47 |
 
 The read loops took 0.85 cores. Summaries and cached rows were 29% of that, scans 19%, and pending keys 7%.
@@ -87,3 +91,5 @@ Three stores, with the commits before and after the first five changes in altern
 | | After | 11.1, 5.9 | 18.8, 17.9 | |
 | `aggregates.yaml` with 100 vectors per call, 300,000 vectors/s, 30,000 events/s | Before | 100, 32 | 16.6, 15.5 | 6,018, 4,929 |
 | | After | 78 | 13.3 | 0 |
+
+The time for the runs ended before the second of those. `sparse.yaml`, `ranking.yaml` without aggregates, and another seed were not timed.
