@@ -41,9 +41,22 @@ The variants alternated, twice each. The pinned ones also had the [decoder witho
 | The same, with one load loop per CPU instead of per client | 4; 32 | 137; 72 | 23; 100 | 18; failed | 210; failed |
 
 **No window met 10 ms.** The stores' CPUs were over 90% busy at every rate, because a read loop spends spare time on smaller batches. Their compilers still took 0.4 to 1.1 CPUs, and the node loops waited as long as they ran.
-With pinning, the slowest reads at 1.2 to 1.8M spent 14 to 27 ms in sockets in the quiet run, and started 1 to 6 ms late. The promotion was slow, so a rollback may have fallen after its window.
+With pinning, the slowest reads at 1.2 to 1.8M spent 14 to 27 ms in sockets in the quiet run, and started 1 to 6 ms late. **These windows probably missed the rollback**: it follows the promotion's reply, which now waits about 7 s for two delegates to hold each manifest. The runs of release 0.4.0 above had no such wait.
 
 One load loop per CPU takes 5 to 8% less CPU time, but a loop with two clients fell behind at 2.1M, so it is not kept.
+
+## Other workloads
+
+Three stores on 6 CPUs and the load process on 4, with periodic changes but no mass rollout. The variants alternated between windows of 5 s, on a busy machine.
+
+| Workload, vectors/s | Pinned | Not pinned |
+|---|---|---|
+| `sparse.yaml`, 300 clients, 40,000: p99, ms. Only the stores differ. | 2.6, 2.1, 1.0, 1.2 | 3.3, 1.5, 0.9 |
+| The same at 70,000 | 2.9, 3.5, 2.1 | 1.8, 2.8, 2.3 |
+| `ranking.yaml`, 6 clients, 900,000: p99, ms. Stores and load loops differ. | 17.8 (cold), 13.2 (10% steal), 10.7, 8.2 | 6.9, 6.2, 5.7 |
+| The same at 1,500,000: thousands answered | 1,472, 1,351, 1,393 | 1,495, 1,503, 1,483 |
+
+**Pinned load loops made ranking slower.** Its clients all cost the same, so two on one CPU saturate while those with their own are half idle. The load process therefore pins only with one vector per call.
 
 ## When a store pins
 

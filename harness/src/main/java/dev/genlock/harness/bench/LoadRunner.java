@@ -90,8 +90,11 @@ final class LoadRunner {
     }
     writeLoads.forEach(WriteLoad::waitUntilOpen);
     readLoads.forEach(ReadLoad::waitUntilOpen);
-    // Not earlier, because the threads that opening a client starts would inherit a loop's CPU.
-    pinLoops(readLoops);
+    // With several vectors per call all loops cost the same, and pinning would leave CPUs idle.
+    if (spec.reads().vectorsPerCall() == 1) {
+      // Not earlier, because the threads that opening a client starts would inherit a loop's CPU.
+      pinLoops(readLoops);
+    }
     openSeconds =
         Map.of(
             "worker " + share.index() + " on " + machines.name(),
