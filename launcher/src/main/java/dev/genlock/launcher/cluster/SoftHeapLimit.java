@@ -9,12 +9,15 @@ import java.util.Map;
 import javax.management.NotificationEmitter;
 
 /**
- * Keeps ZGC's soft limit at twice the heap in use after a collection. Without a limit the heap
- * spreads to its maximum, and with a fixed low one a large catalog would be collected without
+ * Keeps ZGC's soft limit a headroom above the heap in use after a collection. Without a limit the
+ * heap spreads to its maximum, and with a fixed low one a large catalog would be collected without
  * pause. See journal/store-memory.md.
  */
 public final class SoftHeapLimit {
   static final long MIN_BYTES = 192 << 20;
+
+  /** ZGC reserves part of it for relocation. With 64 MiB, it collected eleven times as often. */
+  private static final long HEADROOM_BYTES = 192 << 20;
 
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
@@ -48,6 +51,15 @@ public final class SoftHeapLimit {
             .map(Map.Entry::getValue)
             .mapToLong(MemoryUsage::getUsed)
             .sum();
-    return Math.min(Math.max(MIN_BYTES, 2 * usedBytes), Runtime.getRuntime().maxMemory());
+    return Math.min(computeLimitBytes(usedBytes), Runtime.getRuntime().maxMemory());
+  }
+
+  /**
+   * The headroom does not grow in proportion to {@code usedBytes}, which counts whole pages. After
+   * a load, most of it is medium pages of 32 MiB that are nearly empty.
+   */
+  static long computeLimitBytes(long usedBytes) {
+    long headroomBytes = Math.min(usedBytes, Math.max(HEADROOM_BYTES, usedBytes / 4));
+    return Math.max(MIN_BYTES, usedBytes + headroomBytes);
   }
 }
