@@ -91,3 +91,7 @@ Periods in which a reader lost under 0.1 CPU on average had p99 of 7.1 to 8.6 ms
 - Three runs of one cluster are no three alternating pairs with 0.4.0.
 - The writers were separate processes, so reads after writes were not checked.
 - A first series of the experiments was void, because the workers missed their start time.
+
+## After the work on rollouts
+
+The two missed windows were those of the mass rollout, and the stores' threads and heap have changed since. A second cluster of the same shape asks whether those windows now stay below 10 ms, and whether anything got worse at this size.
