@@ -55,8 +55,10 @@ Three stores on 6 CPUs and the load process on 4, with periodic changes but no m
 | The same at 70,000 | 2.9, 3.5, 2.1 | 1.8, 2.8, 2.3 |
 | `ranking.yaml`, 6 clients, 900,000: p99, ms. Stores and load loops differ. | 17.8 (cold), 13.2 (10% steal), 10.7, 8.2 | 6.9, 6.2, 5.7 |
 | The same at 1,500,000: thousands answered | 1,472, 1,351, 1,393 | 1,495, 1,503, 1,483 |
+| `ranking.yaml` at 900,000 again, with 3 to 17% steal: p99, ms. Only the stores differ. | 123, 28, 18, 13 | 219, 16, 20, 14, 25 |
 
 **Pinned load loops made ranking slower.** Its clients all cost the same, so two on one CPU saturate while those with their own are half idle. The load process therefore pins only with one vector per call.
+Pinning the stores' loops changed neither workload beyond the noise.
 
 ## When a store pins
 
