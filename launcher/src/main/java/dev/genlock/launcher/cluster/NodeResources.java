@@ -69,6 +69,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
           "dev.cel.common.navigation.*::*",
           "dev.cel.parser.*::*",
           "io.netty.channel.SingleThreadIoEventLoop::run",
+          "java.lang.classfile.*::*",
           "java.lang.invoke.InvokerBytecodeGenerator*::*",
           "javax.management.*::*",
           "jdk.internal.classfile.*::*",
@@ -182,6 +183,8 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
       // With this limit C2 abandons a method at once, and C1 compiles it without profiling.
       options.add("-XX:CompileCommand=quiet");
       options.add("-XX:CompileCommand=dontinline,dev.genlock.protocol.codec.MessageCodec::*");
+      // Replication runs once per entry. Inlined, its commit path is compiled for every caller.
+      options.add("-XX:CompileCommand=dontinline,dev.genlock.store.replication.*::*");
       for (String pattern : STORE_CONTROL_METHODS) {
         options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ",1000");
       }
