@@ -60,6 +60,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Watched promotions](promotion-watches.md)
 - [Rates of missing values, and explanations](read-statistics.md)
 - [What rollouts cost reads](rollout-cost.md)
+- [What a rollout takes from the node loop](rollouts-and-the-node-loop.md)
 - [Stated intervals instead of inferred continuity](stated-intervals.md)
 - [The gate passes only on evidence](gate-evidence.md)
 - [Bugs of the fence and of retries that stay open](open-limits-of-the-fence.md)
