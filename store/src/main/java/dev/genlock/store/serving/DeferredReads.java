@@ -108,8 +108,11 @@ final class DeferredReads {
   static boolean needsNewerImage(
       ReadPlanner.Plan plan, ServingView view, byte[] buffer, int offset) {
     return (plan == ReadPlanner.Plan.ROUTE_UNKNOWN || plan == ReadPlanner.Plan.NOT_READER)
-        && LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_EPOCH_OFFSET)
-            > view.getLease().epoch();
+        && getClientEpoch(buffer, offset) > view.getLease().epoch();
+  }
+
+  private static long getClientEpoch(byte[] buffer, int offset) {
+    return LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_EPOCH_OFFSET);
   }
 
   /**
@@ -189,7 +192,9 @@ final class DeferredReads {
             tryAnswer();
           };
       owner.handoff.runOnNodeLoop(
-          () -> session.runAfterRenewal(_ -> owner.handoff.runOnShardLoop(retry)));
+          () ->
+              session.runAfterRenewal(
+                  getClientEpoch(request, 0), _ -> owner.handoff.runOnShardLoop(retry)));
     }
 
     private void awaitShards(Set<ShardState> shards) {
