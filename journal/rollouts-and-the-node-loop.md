@@ -46,3 +46,34 @@ Projectors were a wrong guess: their compilation did not reach the profile's thr
 
 Transfers are limited to three at a time, and stay for 1 s. With the lower threshold, a fourth large change in a second would have stalled all leases, so an encoded transfer of at most 256 KiB no longer counts.
 
+## On the whole machine
+
+Six stores on 32 AMD EPYC vCPUs, with all changes above, [pinned read loops](read-loop-affinity.md) and the temporary logging. The two priorities alternated. No answer was wrong.
+
+```sh
+./genlock bench --workload dense.yaml --set entities.customer.key_count=60000 --warmup 25 --duration 20 --rate 1300000,1300000 --json
+```
+
+| Node loop and log thread | vCPU wait for the host, s | Read p99 of the four windows, ms | Write p50 of the two runs, ms | Write p99, ms |
+|---|---|---|---|---|
+| **Nice -10** | 38 | 30, 9.8; then the time limit ended it | | Writes were refused |
+| | 4 | 8.9, 7.1; 7.9, 6.1 | 17, 15 | 272, 181 |
+| Nice -15 | 49 | 20, 8.9; 10.4, 7.1 | 16, 13 | 123, 59 |
+| | 28 | 22, 10.9; 22, 6.3 | 16, 13 | 61, 44 |
+
+Nice -10 stays, because only it met the limit for reads, as in [an earlier test](mass-rollout.md#thread-priorities). The host's contention favoured that run, so the comparison of reads is open. Nice -15 also needs another `LimitNICE` in the systemd unit.
+
+## What stands in the way
+
+**Write p99 misses 50 ms.** The three complete runs had no sync over 25 ms, no write that waited for an epoch, and apart from the second item below no task over 18 ms of CPU time. Nearly all slow writes were within a second of a new image.
+
+1. **A node loop gets at most half a CPU**, because it shares one with a busy read loop, and it needs a fifth for the writes alone. A burst of 50 ms therefore takes over 150 ms to drain. Meanwhile more rows are pending, and their reads wait on the same loop.
+   In one such episode on three stores, the loops ran for 30 to 45% of the time and waited for a CPU for most of the rest.
+2. **Nodes get a mass promotion up to 0.2 s apart.** Clients learn it from the first, and the others hold their reads of the new routes on the node loop. The last step of the routes, which also answers them, took up to 32 ms.
+   Not built: refusing such a read on its read loop, so that the client asks a node that has the epoch.
+3. **The write path is compiled under load.** With full CPUs the optimizing compiler gets 0.15 to 0.3 CPU, so its 6.5 s take 20 to 45 s, in which the node loop needs up to twice its time. `JitWarmup` has no replication.
+
+The reply to a mass promotion takes 8 to 11 s, because it [waits for the delegates' manifests](bugs/outage-after-mass-promotion-hides-manifests.md). The new routes are served after about 1.5 s.
+Faster fetches would concentrate 1.3 s of the registry's CPU time in the window of the promotion, so their pace is unchanged.
+
+Two local runs of nice -10 and -15 on three stores showed nothing: both had write p99 of 150 to 400 ms throughout, with the compilers starved, for an unknown reason. A later profile of the same code had no new cost.

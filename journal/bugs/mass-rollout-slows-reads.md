@@ -10,4 +10,6 @@
 
 **Test.** `RouteIndexTest.changeOfManyDeploymentsTakesSeveralStepsAndOneCommit`, `OrderedTasksTest`, `WriteTest.writeRequiresTheEpochOfAnOwnChangeButNotThatOfAPing`, and two tests of `LargeCatalogTest` show the mechanisms. Only the benchmark shows the latency.
 
+**Still open** for writes: their p99 is 181 to 272 ms at 1,300,000 vectors/s. [The causes](../rollouts-and-the-node-loop.md#what-stands-in-the-way) are known.
+
 **Cost.** A change of over 100 sources, views and deployments needs two more commits of the registry to reach the stores.
