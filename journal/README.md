@@ -148,6 +148,7 @@ Each file records one design decision: the problem, the options with their measu
 - [One library for windowed aggregates](aggregate-library.md)
 - [An independent test of windowed aggregates](aggregate-testing.md)
 - [Events under load](event-capacity.md)
+- [The cost of writing an event](event-writes.md)
 - [Reads of aggregates under a stream of events](aggregate-reads.md)
 - [Event sources in the catalog, and their watermarks](event-sources.md)
 - [Events in the store](event-tables.md)
