@@ -96,6 +96,33 @@ class EventCollisionTest extends EventClusterFixture {
     assertThat(readSum()).isEqualTo(25.0);
   }
 
+  @Test
+  void storedEventMovesAlthoughItReachesThePrimaryBeforeItsRetraction() {
+    List<Map<String, Object>> rows = List.of(first.toRow(), second.toRow(), first.toRetraction());
+    List<Integer> ageSeconds = List.of(3, 1, 2);
+    for (int index = 0; index < rows.size(); index++) {
+      long createdMicros = first.timeMicros() - ageSeconds.get(index) * 1_000_000L;
+      rows.get(index).put("_created_time", Timestamps.toInstant(createdMicros));
+    }
+    writeRows(rows.subList(0, 1));
+
+    awaitResult(sales.writeAsync(rows.subList(1, 3)));
+
+    assertThat(readSum()).isEqualTo(25.0);
+  }
+
+  @Test
+  void collisionBesideTheRetractionOfAnotherEventIsRefused() {
+    writeRows(List.of(first.toRow()));
+    Map<String, Object> retraction =
+        new Sale(1, "north", first.timeMicros(), 8, 1.0).toRetraction();
+
+    assertThatThrownBy(() -> awaitResult(sales.writeAsync(List.of(retraction, second.toRow()))))
+        .hasMessageContaining("unique in the source");
+
+    assertThat(readSum()).isEqualTo(10.0);
+  }
+
   private Object readSum() {
     return readValues(byShop, Map.of("shop_id", "north")).getFirst();
   }

@@ -197,21 +197,27 @@ public final class WriteDispatcher {
                 return;
               }
               List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+              MovedEventWriter writer =
+                  new MovedEventWriter(
+                      (part, rowCount) -> startPart(part, rowCount, createdTime, null));
               for (int index = 0; index < parts.size(); index++) {
-                results.add(new CompletableFuture<>());
-                startCall(
-                    parts.get(index), rowCounts[index], createdTime, results.get(index), null);
+                results.add(writer.writePart(parts.get(index), rowCounts[index]));
               }
-              new ContestedEventCheck(parts, results, this::rewritePart).completeAfterCheck(future);
+              new ContestedEventCheck(
+                      parts, results, (part, rowCount, ids) -> startPart(part, rowCount, null, ids))
+                  .completeAfterCheck(future);
             });
     // The space is free before the caller learns the result, so that its next write finds it.
     return ClientContext.runFirst(saved, error -> buffer.releaseSpace(sourceId, byteCount));
   }
 
-  private CompletableFuture<WriteResult> rewritePart(
-      WritePart part, int rowCount, Set<ByteBuffer> supersededRowIds) {
+  private CompletableFuture<WriteResult> startPart(
+      WritePart part,
+      int rowCount,
+      @Nullable CompletableFuture<Long> createdTime,
+      @Nullable Set<ByteBuffer> supersededRowIds) {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    startCall(part, rowCount, null, result, supersededRowIds);
+    startCall(part, rowCount, createdTime, result, supersededRowIds);
     return result;
   }
 
