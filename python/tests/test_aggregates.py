@@ -4,12 +4,14 @@ import itertools
 import time
 from datetime import UTC, datetime, timedelta
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
 
 import genlock
 import interfaces
+from genlock._writes import _assign_rows
 from local_cluster import convert_to_bits
 
 FEATURES = {
@@ -118,6 +120,21 @@ def test_tied_move_across_requests_counts_once(cluster, client, manifest, monkey
     assert read_values(reader, {"buyer_id": moved["buyer_id"]})[0] == 1
     basket = client.open_reader("basket", genlock.Manifest.read(cluster.directory / "basket.json"))
     assert read_values(basket, {key: moved[key] for key in ("buyer_id", "district_id")})[0] == 1
+
+
+def test_repeated_moves_keep_the_size_of_parts_and_the_count_of_saved_rows():
+    events = [index % 12 for index in range(48)]
+    table = pa.table({"index": range(48)})
+
+    parts, saved_counts = _assign_rows(
+        table, [0, 10, 20, 30, 40], np.full(48, True), [bytes([event]) for event in events]
+    )
+
+    indexes = [part["index"].to_pylist() for part in parts]
+    assert [len(rows) for rows in indexes] == [8, 12, 8, 12, 8]
+    assert sorted(index for rows in indexes for index in rows) == list(range(48))
+    assert sum(len({events[index] for index in rows}) for rows in indexes) == 12
+    assert saved_counts == [min(min(rows) for rows in indexes[start:]) for start in range(5)]
 
 
 def write_parquet_load(cluster, client, source, table):

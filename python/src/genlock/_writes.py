@@ -91,7 +91,9 @@ async def write_rows(
             reply = await send_part(part, first_index, dry_run=True)
             identities += reply.row_identities
             event_identities += reply.event_identities
-        parts = _assign_rows(table, parts, _select_rows(identities, overwrite), event_identities)
+        is_selected = _select_rows(identities, overwrite)
+        parts, first_indexes = _assign_rows(table, first_indexes, is_selected, event_identities)
+        tokens = tokens[: len(parts)]
         if key:
             # The gateway records no key for an empty part, or a plain one with all created times.
             unhashed_key_index = next(
@@ -134,21 +136,25 @@ def _select_rows(identities: list[bytes], overwrite: bool) -> Any:
 
 
 def _assign_rows(
-    table: pa.Table, parts: list[pa.Table], is_selected: Any, event_identities: list[bytes]
-) -> list[pa.Table]:
-    """Returns the selected rows of each part. An event's tied rows go to the last one's part."""
-    part_indexes = np.repeat(np.arange(len(parts)), [part.num_rows for part in parts])
-    if event_identities:
-        event_indexes, _ = pd.Index(event_identities).factorize()
-        part_indexes = pd.Series(part_indexes).groupby(event_indexes).transform("last").to_numpy()
-    selected = np.flatnonzero(is_selected)
-    ordered = selected[np.argsort(part_indexes[selected], kind="stable")]
-    starts = np.searchsorted(part_indexes[ordered], np.arange(1, len(parts)))
+    table: pa.Table, first_indexes: list[int], is_selected: Any, event_identities: list[bytes]
+) -> tuple[list[pa.Table], list[int]]:
+    """Splits the selected rows again, with an event's tied rows in the part of the first.
+
+    Returns the parts, and for each the count of leading rows that the earlier parts contain.
+    """
+    group_indexes = (
+        pd.Index(event_identities).factorize()[0] if event_identities else np.arange(table.num_rows)
+    )
+    order = np.argsort(group_indexes, kind="stable")
+    sorted_groups = group_indexes[order]
+    starts = np.unique(np.searchsorted(sorted_groups, sorted_groups[first_indexes]))
+    row_indexes = [np.sort(rows[is_selected[rows]]) for rows in np.split(order, starts[1:])]
     # ``take`` joins all chunks of its input, so it gets only the range that it needs.
-    return [
+    parts = [
         table[rows[0] : rows[-1] + 1].take(rows - rows[0]) if len(rows) else table[:0]
-        for rows in np.split(ordered, starts)
+        for rows in row_indexes
     ]
+    return parts, order[starts].tolist()
 
 
 def _add_keyless_hint(error: GenlockError, table: pa.Table) -> GenlockError:
