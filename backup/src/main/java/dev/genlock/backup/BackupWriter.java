@@ -103,8 +103,7 @@ public final class BackupWriter {
     for (SourceGeneration saved :
         CatalogExport.decodeCatalog(savedCatalog.catalog()).image().sources().values()) {
       SourceGeneration current = finalSources.get(saved.id());
-      if (current == null
-          || computeExpiryMicros(current, nowMicros) > computeExpiryMicros(saved, nowMicros)) {
+      if (current == null || hasShorterRetention(saved, current, nowMicros)) {
         throw new GenlockException(
             ErrorCode.CONFLICT,
             "source %s@%d %s during the backup; start a new backup"
@@ -114,6 +113,13 @@ public final class BackupWriter {
                     current == null ? "was retired" : "got a shorter retention"));
       }
     }
+  }
+
+  /** The end of a pause of the expiry confirms the saved retention, and so does not count. */
+  static boolean hasShorterRetention(
+      SourceGeneration saved, SourceGeneration current, long nowMicros) {
+    return computeExpiryMicros(current, nowMicros)
+        > computeExpiryMicros(saved.withExpiryPausedAtMicros(null), nowMicros);
   }
 
   /** Returns the event time before which any retention so far may have removed rows. */

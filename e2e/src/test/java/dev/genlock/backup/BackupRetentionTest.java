@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.cli.TestCluster;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
@@ -31,6 +32,16 @@ class BackupRetentionTest {
 
       BackupWriter.checkRetentions(original, original);
       BackupWriter.checkRetentions(shortened, reverted);
+      SourceGeneration resumed =
+          CatalogExport.decodeCatalog(shortened.catalog())
+              .image()
+              .sources()
+              .values()
+              .iterator()
+              .next();
+      long nowMicros = client.getClusterTimeMicros();
+      SourceGeneration paused = resumed.withExpiryPausedAtMicros(nowMicros - 1_000_000);
+      assertThat(BackupWriter.hasShorterRetention(paused, resumed, nowMicros)).isFalse();
       for (CatalogReply finalCatalog : List.of(shortened, reverted)) {
         assertThatThrownBy(() -> BackupWriter.checkRetentions(original, finalCatalog))
             .hasMessageContaining("stats@1 got a shorter retention");

@@ -323,7 +323,7 @@ public final class RestoreManager {
         .filter(source -> source.expiryPausedAtMicros() != null)
         .map(
             source ->
-                "no row of %s has expired since its backup, whose retention may be outdated; apply its current definition"
+                "no row of %1$s has expired since its backup, whose retention may be outdated; apply its current definition, or, for an older generation whose retention is unchanged, run 'genlock source declare-complete %1$s'"
                     .formatted(editor.getWholeSourceName(source.id())))
         .distinct()
         .toList();
