@@ -508,6 +508,30 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
+  void firstSnapshotOfAJoinerDelaysNoWrite() {
+    startCluster(3);
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    for (int count = 0; count < 100; count++) {
+      awaitResult(writer.writeAsync(createRows(100 * count, KEY_COUNT, "x".repeat(1000))));
+    }
+    for (int number : List.of(1, 2)) {
+      cluster.network.slowDown(
+          getStore(3).getHost(), getStore(number).getHost(), CUT_NANOS, 50_000_000);
+    }
+    getStore(3).start();
+    runUntil(() -> cluster.getImage().isLive("store-3"));
+
+    for (int count = 0; count < 30; count++) {
+      CompletableFuture<?> write = writer.writeAsync(createRows(0, KEY_COUNT, "y".repeat(1000)));
+      runForMillis(50);
+      assertThat(write).as("write %d", count).isCompleted();
+    }
+    assertThat(cluster.getImage().rosters().values())
+        .allMatch(roster -> roster.durable().size() == 2);
+  }
+
+  @Test
   void joinerWhoseDiskHangsMidwayDelaysWritesOnlyBriefly() {
     startCluster(3);
     getStore(3).getHost().stopProcess(false);
