@@ -8,6 +8,7 @@
 
 **Fix.** `CatchUpPacer`: during one message to a joining voter, its shard may commit half as many bytes. An entry beyond that waits for two of the joiner's acknowledgements.
 The wait only adds to the commit rule. It does not apply while copies wait for the link's budget, and the existing timeout of 500 ms for joiners ends it.
+A joiner's first pass was later [exempted](rolling-restart-refuses-writes.md).
 
 **Rejected.** Larger messages help only where latency is the limit, and block the joiner's protocol loop for longer.
 
