@@ -66,7 +66,13 @@ One window of each run also lost 50 to 125 ms on all node loops at once, to the 
 
 ## What stands in the way
 
-**Six stores with two CPUs each still miss the target.** With all these changes but the last, they were 86 to 97% busy, here and on a quiet AMD EPYC machine.
+**Six stores with two CPUs each still miss the target.** With all these changes but the last, they were 86 to 98% busy, here and on an AMD EPYC machine with 32 cores.
+That one ran 250,000 vectors/s with 100,000 customers and no rollouts, for 20 s after a warm-up of 15 s, three times each in alternation. Its host took up to 5% of the stores' time. Release 0.4.0 did not run beside them, and no answer was wrong.
+
+| Changes | Worst window's p99, ms | Rows saved, of 162,500 a second | Failed reads in the warm-up |
+|---|---|---|---|
+| The first five above | 89, 78, 87 | 68,000, 95,000, 82,000 | 988,000, 95,000, 1,137,000 |
+| Also pinned read loops, and the first [cheaper writes](event-writes.md) | 46, 48, 64 | 76,000, 98,000, 87,000 | 42,000, 539,000, 15,000 |
 
 - **The caches join during the first 30 s of the load.** Until then a vector takes up to three messages, and the node loops also copy snapshots. The compiler takes half a core for as long. The warm-up's failed reads belong to this phase.
 - **Reads of hot keys wait for the node loop.** At 0.55 to 0.8 cores, with applies of 3 ms, it holds a tenth of the reads for 8 to 20 ms on average.
@@ -93,3 +99,8 @@ Three stores, with the commits before and after the first five changes in altern
 | | After | 78 | 13.3 | 0 |
 
 The time for the runs ended before the second of those. `sparse.yaml`, `ranking.yaml` without aggregates, and another seed were not timed.
+
+## Checks
+
+`ColumnScanTest` compares scans with summaries that receive each input singly, bit for bit. The simulator's tests passed with the held reads.
+Four stores with five hot keys of events ran without a fault, with a kill and with a pause: no answer was wrong, and the history of 182,767 calls broke no promise.
