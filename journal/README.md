@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Delayed replicas](delayed-replicas.md)
 - [Deciding that a store node has failed](failure-detection.md)
 - [Latency under faults, restarts and overload](fault-latency.md)
+- [A rolling restart at peak load](rolling-restart.md)
 - [The run with 40M entities](full-size-data.md)
 - [The main job with 40M entities, rollouts and the echo](full-size-rollouts.md)
 - [One policy for shard counts and caches](keyspace-layout.md)
