@@ -22,7 +22,7 @@ The build also had switches for the [experiments](#what-was-tried) below, which 
 | 2 writers, of which the first also loaded the rows and made the rollouts | 8 and 4 |
 
 They are VMs on shared hosts, and their traffic passes through tunnels. Each run had 15 s of warm-up and 60 s of measurement. The echo followed at once, with 2.53 messages per read to the same machines.
-These are all three runs with rollouts, in their order. One reader was replaced after the first, because its host took 55% of its CPUs.
+These are all three runs of this cluster with rollouts, in their order. One reader was replaced after the first, because its host took 55% of its CPUs.
 
 | Run | Messages per vector | p50, ms | p99 of the 10 s windows, ms | p99; the echo's | The echo's windows | Failed reads | Write p99, ms |
 |---|---|---|---|---|---|---|---|
@@ -95,3 +95,17 @@ Periods in which a reader lost under 0.1 CPU on average had p99 of 7.1 to 8.6 ms
 ## After the work on rollouts
 
 The two missed windows were those of the mass rollout, and the stores' threads and heap have changed since. A second cluster of the same shape asks whether those windows now stay below 10 ms, and whether anything got worse at this size.
+
+Commit 68004bae loaded the rows in 529 s, and ran twice. No machine was replaced, no read failed, and no answer was wrong.
+
+| Run | p50, ms | p99 of the 10 s windows, ms | p99; the echo's | The echo's windows | Write p99, ms | Stolen from readers; stores, % | All clients promoted, s |
+|---|---|---|---|---|---|---|---|
+| 3, for comparison | 3.55 | 9.7, 11.1, 11.2, 9.2, 9.0, 8.0 | 9.9; 36.6 | 18 to 57 | 136 | 3; 6 | 1.95 |
+| 4 | 3.81 | 20.6, 21.0, 15.9, 13.0, 12.2, 14.0 | 16.8; 66.6 | 55 to 82 | 283 | 9; 11 | 1.37 |
+| 5 | 3.82 | 14.0, 13.3, 23.0, 21.8, 21.8, 28.7 | 21.0; 41.7 | 36 to 47 | 120 | 12; 10 | 1.26 |
+
+**Every window missed 10 ms**, and the worst was 0.25 and 0.62 times the echo's. These hosts took two to four times as much, so the runs can neither show nor exclude a change of a few milliseconds.
+The store has 0.38 and 0.11 ms of the slowest 1%. In run 5, two readers that their hosts stalled had 92% of those reads.
+In run 4, three stores with 17 to 35% of stolen time had 69% of them. They are probably one replica set, which leaves a client no alternative; the rosters were not saved.
+
+The policy shrank and cached the zones by itself, and a vector took 2.53 messages. A store held 14.2 to 14.4 GiB after run 4, for about 13.6 GiB of tables.

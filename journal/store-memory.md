@@ -65,6 +65,41 @@ A fixed low limit would collect a large catalog without pause.
 That is 1.03 times Valkey's tables and 1.39 to 1.43 times its resident memory. The relative event times came afterwards. They cut a quarter-size cluster of three stores from 88.0 to 83.8 bytes per row (one run each),
 which would make the tables 8.4 GB, or 0.98 times. That was not run at full size.
 
+## Medium pages
+
+In 0.4.0 six stores held 9.6 GB for 4.1 GB of tables, and in 0.3.0 8.6 GB. I looked at one of three stores with 0.87 GB of tables each, 200,000 vectors/s and 50,000 rows/s, a minute after the load:
+
+| Resident | MiB |
+|---|---|
+| Java heap, for 90 MiB of live objects | 590 to 915 |
+| Tables, with their prepared and partly used pages | 894 |
+| Code, classes, the collector's data, buffers and `malloc` | about 230 |
+
+The arrays that a load leaves behind are in ZGC's medium pages of 32 MiB. Each age has its own pages, so seven of them held 7 MiB that moved at each collection. All of that counts as used, and the soft limit doubled it.
+What 0.4.0 added to 0.3.0 was not determined. The three variants below ran side by side, one on each store. The first line is from an earlier run.
+
+| The soft limit | Heap from 25 s after the load, MiB | Collections in 55 s | Their duration during the start and the load, s |
+|---|---|---|---|
+| Twice the used heap | 520 to 730 | 7 | 4.4 |
+| 128 MiB above it | 290 to 450 | 20 | 7.0 |
+| That, with `MaxTenuringThreshold=1` | 260 to 360 | 19 | 7.9 |
+| 64 MiB above it, with a threshold of 2 | 180 to 330 | 87 | 52 |
+
+128 MiB is too near the point at which the collector never rests, so the headroom is 192 MiB, or a quarter of a larger heap. It is never more than before.
+The lower threshold gains little, and would promote the log's tail. `TrimNativeHeapInterval` returned 13 to 20 MiB at each pass, which came back; it was not kept either.
+
+The same load for 20 s after 15 s of warm-up, on 10 CPUs of a busy machine, with 2.60 GB of tables:
+
+| In this order | Resident, GB | p99 of the windows, ms | Server CPU per vector, µs | Load, s |
+|---|---|---|---|---|
+| Before | 5.32 | 6.85, 3.25 | 17.8 | 23.6 |
+| After | 4.71 | 7.68, 2.59 | 17.0 | 16.8 |
+| After, while the host took 16% of the stores' CPUs | 4.67 | 121, 11.5 | 17.4 | 19.1 |
+| Before, ended by a time limit | | 7.01 | | 21.1 |
+
+That is about 0.2 GB less for each store. In the third run the generator started the slowest reads 118 of their 122 ms late. These runs are too few to exclude a small cost in latency, and six stores were not compared with 0.3.0.
+With [13.6 GiB of tables](full-size-rollouts.md#after-the-work-on-rollouts), the heaps of 18 stores had 217 to 397 MiB.
+
 ## The share of a machine
 
 Tables got half of 80% of a small machine. A store now takes all but a sixteenth of it, the heap keeps its size of a fifth, and the allowance for the JVM and its buffers is 160 MiB plus a sixth of the heap, instead of a whole heap.
