@@ -7,6 +7,7 @@ import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.record.Copyable;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.registry.catalog.state.ComparisonEvidence;
@@ -41,6 +42,7 @@ final class ShardStatusQuery {
    * @param lastReadDeployments see {@link RegistryMessage.StatusRequest}
    * @param openDeployments see {@link RegistryMessage.StatusRequest}
    */
+  @Copyable
   record Scope(
       @Nullable List<Integer> sourceIds,
       @Nullable List<Integer> viewIds,
@@ -49,7 +51,8 @@ final class ShardStatusQuery {
       @Nullable List<String> lastReadDeployments,
       @Nullable List<String> openDeployments,
       ComparisonEvidence comparisons,
-      boolean includeReadStatistics) {
+      boolean includeReadStatistics)
+      implements ShardStatusQueryScopeBuilder.With {
     Scope(
         @Nullable List<Integer> sourceIds,
         @Nullable List<Integer> viewIds,
@@ -66,30 +69,6 @@ final class ShardStatusQuery {
           openDeployments,
           ComparisonEvidence.NONE,
           false);
-    }
-
-    Scope withComparisons(ComparisonEvidence newComparisons) {
-      return new Scope(
-          sourceIds,
-          viewIds,
-          sampleCoverage,
-          includeRoutes,
-          lastReadDeployments,
-          openDeployments,
-          newComparisons,
-          includeReadStatistics);
-    }
-
-    Scope withReadStatistics() {
-      return new Scope(
-          sourceIds,
-          viewIds,
-          sampleCoverage,
-          includeRoutes,
-          lastReadDeployments,
-          openDeployments,
-          comparisons,
-          true);
     }
 
     static Scope ofSources(@Nullable List<Integer> sourceIds) {

@@ -41,7 +41,9 @@ final class StatusHandlers {
     Set<Integer> watchedIds = context.services.monitor.getWatchedIds();
     return context
         .runOnCurrentState(
-            editor -> StatusReporter.createScope(editor, request, watchedIds).withReadStatistics())
+            editor ->
+                StatusReporter.createScope(editor, request, watchedIds)
+                    .withIncludeReadStatistics(true))
         .thenCompose(scope -> queryClusterStatus(context, scope))
         .thenCompose(evidence -> encodeStatus(request, context, evidence));
   }
