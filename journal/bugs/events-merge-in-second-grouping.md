@@ -10,7 +10,7 @@
 A write that retracts and moves an event keeps its retraction, a microsecond earlier, so that the primary sees it first.
 
 That first fix left out rows with an earlier created time, and Kafka records under `timestamp` or `created_time`. The primary cannot tell the first from the replay of an event that has moved, nor the second from a moved event whose retraction is unread.
-The writer can, so the primary now leaves such a row unsaved and marks it as *contested* in its reply. The client then writes that row to the first grouping again. If it is superseded there, it was a replay; otherwise the write fails.
+The writer can, so the primary now leaves such a row unsaved and marks it as *contested* in its reply. The client then writes that row to the first grouping again. If it is superseded there and [has lost in the later grouping too](short-first-retention-drops-moved-event.md), it was a replay; otherwise the write fails.
 Using the first grouping's first answer refused a file that lists a moved event before its old version and the retraction.
 An ingest node instead keeps the record, reads on, and writes it again before each checkpoint (`ContestedEvents`). Its checkpoints and watermark stay before the record until a retraction or a repair resolves it.
 
@@ -20,5 +20,5 @@ A row key with a hash of the first key would count both events, and was rejected
 
 **Test.** `EventCollisionTest` and `KafkaEventCollisionEndToEndTest`.
 
-**Cost.** The other groupings may have saved a refused row. A Java client of 0.4.0 must send a retraction before the write that moves its event to another first key. It ignores the new mark, so its rows with an earlier created time still go unreported. So does a row that is older than the first grouping's retention.
+**Cost.** The other groupings may have saved a refused row. A Java client of 0.4.0 must send a retraction before the write that moves its event to another first key. It ignores the new mark, so its rows with an earlier created time still go unreported. So does such a row that is older than the first grouping's retention.
 A moved event that is read before its retraction reaches the later groupings up to one checkpoint later. A replace load reads each row's staged predecessor twice in later groupings.

@@ -13,4 +13,4 @@ Deciding the tie was rejected. Giving a retraction a lower tie value would let a
 
 **Test.** `KafkaEventCollisionEndToEndTest`. It replaces a test that expected the event to win the tie.
 
-**Cost.** No bytes, because the tag shares the field of the offset. A retraction is not contested by an event that an earlier release saved, or one from the same partition number of another topic.
+**Cost.** No bytes, because the tag shares the field of the offset. A retraction is not contested by an event that an earlier release saved, or one whose partition [shares its tag](tie-across-topics-drops-moved-event.md).

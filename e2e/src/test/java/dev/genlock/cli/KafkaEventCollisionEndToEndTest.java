@@ -7,40 +7,47 @@ import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.ingest.kafka.StopOverrides;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Events of two restaurants have one time and id in the same zone. Record timestamps order them,
- * and each restaurant has its own partition.
+ * and each restaurant has its own partition. Under {@code tie_order: offset}, records have no key.
  */
 class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   private static final int MARKER_ID = 100;
 
   private FeatureReader zones;
+  private boolean hasRecordKeys;
+  private Instant eventTime;
   private int recordCount;
   private int markerCount;
 
-  @BeforeEach
-  void createEventSource() throws Exception {
+  private void createEventSource() throws Exception {
+    createEventSource("timestamp", "2h");
+  }
+
+  private void createEventSource(String tieOrder, String firstRetention) throws Exception {
+    hasRecordKeys = !tieOrder.equals("offset");
     String definitions =
         """
         entities: [{name: zone, key: zone_id, type: int64}]
         sources:
           - {name: %1$s_stats, timestamp_field: event_time, event_id: id, max_lag: 2s, max_idle: 1h,
-             tie_order: timestamp, columns: [{name: id, type: int64}, {name: amount, type: int64}],
-             groupings: [{entities: [restaurant], retention: 2h}, {entities: [zone], retention: 2h}]}
+             tie_order: %2$s, columns: [{name: id, type: int64}, {name: amount, type: int64}],
+             groupings: [{entities: [restaurant], retention: %3$s}, {entities: [zone], retention: 2h}]}
         views:
           - {name: %1$s, source: %1$s_stats, group_by: [zone], max_staleness: never,
              features: [{name: total, type: int64, function: sum, expression: amount, window: 1h}]}
         """
-            .formatted(topic);
+            .formatted(topic, tieOrder, firstRetention);
+    eventTime = now.minus(Duration.ofMinutes(30));
     cluster.runForJson(
         "apply", Files.writeString(directory.resolve("events.yaml"), definitions), "--wait");
     createTopic(2, Map.of());
@@ -58,6 +65,7 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   @ValueSource(ints = {-5, 5})
   void noCheckpointPassesAnEventThatOneGroupingLacksUntilItsIdIsRepaired(int secondMillis)
       throws Exception {
+    createEventSource();
     sendEvent(0, 0, 7, 10);
     readAllRecords("kafka");
     sendEvent(1, secondMillis, 7, 25);
@@ -70,8 +78,10 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
     assertTotal(35);
   }
 
-  @Test
-  void movedEventWaitsForItsRetractionAndAReplayIsAccepted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"2h", "10m"})
+  void movedEventWaitsForItsRetractionAndAReplayIsAccepted(String firstRetention) throws Exception {
+    createEventSource("timestamp", firstRetention);
     sendEvent(0, 0, 7, 10);
     readAllRecords("kafka");
     sendEvent(1, 6, 7, 25);
@@ -87,9 +97,10 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noCheckpointPassesAMovedEventThatTiesWithItsRetraction(boolean isRetractionFirst)
-      throws Exception {
+  @CsvSource({"false, timestamp", "true, timestamp", "false, offset", "true, offset"})
+  void noCheckpointPassesAMovedEventThatTiesWithItsRetraction(
+      boolean isRetractionFirst, String tieOrder) throws Exception {
+    createEventSource(tieOrder, "2h");
     // The retraction has the greater offset, so it would win.
     sendEvent(0, 0, 1, 0);
     sendEvent(0, 0, 2, 0);
@@ -109,8 +120,10 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
     assertTotal(25);
   }
 
-  @Test
-  void eventAndItsOwnRetractionMayHaveOneTimestamp() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"timestamp", "offset"})
+  void eventAndItsOwnRetractionMayHaveOneTimestamp(String tieOrder) throws Exception {
+    createEventSource(tieOrder, "2h");
     sendEvent(0, 0, 1, 3);
     sendEvent(0, 5, 7, 10);
     sendRetraction(0, 5, 7);
@@ -179,11 +192,10 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   private void sendFields(int partition, int millis, int id, String fields) throws Exception {
     String value =
         "{\"restaurant_id\": %d, \"zone_id\": 1, \"event_time\": \"%s\", \"id\": %d, %s}"
-            .formatted(partition, now, id, fields);
+            .formatted(partition, eventTime, id, fields);
+    String key = hasRecordKeys ? Integer.toString(partition) : null;
     producer
-        .send(
-            new ProducerRecord<>(
-                topic, partition, now.toEpochMilli() + millis, Integer.toString(partition), value))
+        .send(new ProducerRecord<>(topic, partition, now.toEpochMilli() + millis, key, value))
         .get();
     recordCount++;
   }

@@ -15,24 +15,39 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Decides the events of one write that a later grouping has contested. They are written to the
  * first grouping again, behind any retraction that was sent with them. Those that it supersedes are
- * outdated. For the others the groupings disagree, which only an ingest node can resolve.
+ * outdated, unless they would win in the later grouping, because the first one also reports an
+ * event beyond its retention or of an erased key as superseded. For the others the groupings
+ * disagree, which only an ingest node can resolve.
  */
 final class ContestedEventCheck {
-  /** Starts a write of {@code part}, which adds its superseded rows to {@code supersededRowIds}. */
+  /** Receives each row of a write that is superseded, contested or both. */
+  interface RowObserver {
+    void observeRow(RowBlockReader row, boolean isSuperseded);
+  }
+
+  /** Starts a write of {@code part}. */
   interface PartWriter {
-    CompletableFuture<WriteResult> writePart(
-        WritePart part, int rowCount, Set<ByteBuffer> supersededRowIds);
+    CompletableFuture<WriteResult> writePart(WritePart part, int rowCount, RowObserver observer);
   }
 
   private final List<WritePart> parts;
   private final List<CompletableFuture<WriteResult>> partResults;
   private final PartWriter writer;
+  private final Set<ByteBuffer> contestedWinnerIds = new HashSet<>();
 
+  /** {@code partResults} may be filled until {@link #completeAfterCheck} is called. */
   ContestedEventCheck(
       List<WritePart> parts, List<CompletableFuture<WriteResult>> partResults, PartWriter writer) {
     this.parts = parts;
     this.partResults = partResults;
     this.writer = writer;
+  }
+
+  /** The {@link RowObserver} for the writes of {@code parts}. */
+  void observePartRow(RowBlockReader row, boolean isSuperseded) {
+    if (!isSuperseded) {
+      contestedWinnerIds.add(ContestedRows.encodeId(row));
+    }
   }
 
   /** Completes {@code result} once all parts are done and their contested events are decided. */
@@ -76,7 +91,11 @@ final class ContestedEventCheck {
         writer.writePart(
             new WritePart(first.keyspaceId(), rows.toByteArray(), first.mode()),
             rows.getRowCount(),
-            supersededIds);
+            (row, isSuperseded) -> {
+              if (isSuperseded) {
+                supersededIds.add(ContestedRows.encodeId(row));
+              }
+            });
     CompletableFuture<WriteResult> checked = new CompletableFuture<>();
     WritePart.completeAfter(List.of(CompletableFuture.completedFuture(counts), rewritten), checked);
     CompletableFuture<?> unused =
@@ -85,6 +104,7 @@ final class ContestedEventCheck {
               if (error != null) {
                 result.completeExceptionally(error);
               } else {
+                supersededIds.removeAll(contestedWinnerIds);
                 liveIds.removeAll(supersededIds);
                 completeWrite(counts, liveIds, result);
               }

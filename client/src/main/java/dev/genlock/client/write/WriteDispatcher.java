@@ -4,6 +4,7 @@ import dev.genlock.client.WriteResult;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.client.topology.Topology;
+import dev.genlock.client.write.ContestedEventCheck.RowObserver;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -79,8 +80,8 @@ public final class WriteDispatcher {
     int tiedRowCount;
     Set<ByteBuffer> contestedRowIds = Set.of();
 
-    /** Receives the ids of the superseded rows, if it belongs to a {@link ContestedEventCheck}. */
-    @Nullable Set<ByteBuffer> supersededRowIds;
+    /** Null unless the call belongs to a {@link ContestedEventCheck}. */
+    @Nullable RowObserver rowObserver;
 
     boolean sent;
     String lastFailure = "the shard's primary is unknown or has not replied";
@@ -197,15 +198,19 @@ public final class WriteDispatcher {
                 return;
               }
               List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+              ContestedEventCheck check =
+                  new ContestedEventCheck(
+                      parts,
+                      results,
+                      (part, rowCount, observer) -> startPart(part, rowCount, null, observer));
               MovedEventWriter writer =
                   new MovedEventWriter(
-                      (part, rowCount) -> startPart(part, rowCount, createdTime, null));
+                      (part, rowCount) ->
+                          startPart(part, rowCount, createdTime, check::observePartRow));
               for (int index = 0; index < parts.size(); index++) {
                 results.add(writer.writePart(parts.get(index), rowCounts[index]));
               }
-              new ContestedEventCheck(
-                      parts, results, (part, rowCount, ids) -> startPart(part, rowCount, null, ids))
-                  .completeAfterCheck(future);
+              check.completeAfterCheck(future);
             });
     // The space is free before the caller learns the result, so that its next write finds it.
     return ClientContext.runFirst(saved, error -> buffer.releaseSpace(sourceId, byteCount));
@@ -215,9 +220,9 @@ public final class WriteDispatcher {
       WritePart part,
       int rowCount,
       @Nullable CompletableFuture<Long> createdTime,
-      @Nullable Set<ByteBuffer> supersededRowIds) {
+      RowObserver rowObserver) {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    startCall(part, rowCount, createdTime, result, supersededRowIds);
+    startCall(part, rowCount, createdTime, result, rowObserver);
     return result;
   }
 
@@ -239,12 +244,12 @@ public final class WriteDispatcher {
       int rowCount,
       @Nullable CompletableFuture<Long> createdTime,
       CompletableFuture<WriteResult> future,
-      @Nullable Set<ByteBuffer> supersededRowIds) {
+      @Nullable RowObserver rowObserver) {
     long deadlineNanos = context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
     Call call =
         new Call(future, topology.getShardMap(part.keyspaceId()), part.mode(), deadlineNanos);
     call.rowCount = rowCount;
-    call.supersededRowIds = supersededRowIds;
+    call.rowObserver = rowObserver;
     calls.add(call);
     if (createdTime == null) {
       enqueueRows(call, new RowBlockReader(part.block()));
@@ -432,14 +437,14 @@ public final class WriteDispatcher {
     Call call = fragment.call;
     RowBlockReader row = fragment.rows.createReader();
     for (int index = firstRow; row.next(); index++) {
-      if (bitmap.get(index)) {
-        call.supersededRowCount++;
-        if (call.supersededRowIds != null) {
-          call.supersededRowIds.add(ContestedRows.encodeId(row));
-        }
+      boolean isSuperseded = bitmap.get(index);
+      boolean isContested = bitmap.get(2 * rowCount + index);
+      if (call.rowObserver != null && (isSuperseded || isContested)) {
+        call.rowObserver.observeRow(row, isSuperseded);
       }
+      call.supersededRowCount += isSuperseded ? 1 : 0;
       call.tiedRowCount += bitmap.get(rowCount + index) ? 1 : 0;
-      if (bitmap.get(2 * rowCount + index)) {
+      if (isContested) {
         if (call.contestedRowIds.isEmpty()) {
           call.contestedRowIds = new HashSet<>();
         }

@@ -22,24 +22,50 @@ public final class PartitionTags {
 
   /**
    * Marks a row that its writer has checked against an earlier lookup. The primary contests it if
-   * {@link ContestedRows#isDeleteOutOfOrder}, and stores it without the tag. Neither this tag nor a
-   * greater one affects the order.
+   * {@link ContestedRows#isDeleteOutOfOrder}, and stores it without the tag. This tag does not
+   * affect the order.
    */
   public static final int CHECKED = FIRST_PARTITION_TAG + 4096;
 
+  /**
+   * The partitions that the tags above {@link #CHECKED} tell apart. Later ones share their tags.
+   */
+  private static final int NAMED_PARTITION_COUNT = (COUNT - CHECKED - 1) / 2;
+
+  private static final int FIRST_KEYLESS_PARTITION_TAG = CHECKED + 1 + NAMED_PARTITION_COUNT;
+
   private PartitionTags() {}
 
-  /**
-   * Returns the tag that only names the partition of a row whose tie value orders it. The last
-   * three partitions of the largest topic share the tags of the first three.
-   */
-  public static int encodeUnorderedPartition(int partition) {
-    return CHECKED + 1 + partition % (COUNT - CHECKED - 1);
+  /** Returns the tag that only names the partition of a row whose tie value orders it. */
+  public static int encodeUnorderedPartition(String topic, int partition) {
+    return CHECKED + 1 + computePartitionIndex(topic, partition);
   }
 
-  /** Returns whether two rows of a stream may be from different partitions, by their whole tags. */
+  /** Returns the tag that is ordered like {@link #KEYLESS}, and also names the partition. */
+  public static int encodeKeylessPartition(String topic, int partition) {
+    return FIRST_KEYLESS_PARTITION_TAG + computePartitionIndex(topic, partition);
+  }
+
+  /** The partitions of {@code topic} have consecutive indexes, from one that its name selects. */
+  private static int computePartitionIndex(String topic, int partition) {
+    int firstIndex = Math.floorMod(KeyHash.computeInt64(topic.hashCode()), NAMED_PARTITION_COUNT);
+    return (firstIndex + partition) % NAMED_PARTITION_COUNT;
+  }
+
+  /** Returns the part of {@code wholeTag} that restricts the order, which may be {@link #NONE}. */
+  public static int getOrderTag(int wholeTag) {
+    if (wholeTag >= FIRST_KEYLESS_PARTITION_TAG) {
+      return KEYLESS;
+    }
+    return wholeTag < CHECKED ? wholeTag : NONE;
+  }
+
+  /**
+   * Returns whether two rows of a stream may be from different partitions, by their whole tags. A
+   * row from before 0.4.1 may name no partition, and then counts as being from the other's.
+   */
   public static boolean mayDifferInPartition(int tag, int otherTag) {
-    return isConflict(tag, otherTag) || tag == KEYLESS;
+    return isConflict(tag, otherTag) && tag != KEYLESS && otherTag != KEYLESS;
   }
 
   public static int encodePartition(int partition) {

@@ -110,8 +110,7 @@ public final class StreamOrigin {
 
   /** Returns the tag that restricts the row's order, or else {@link PartitionTags#NONE}. */
   public static int getPartitionTag(byte[] row, int offset) {
-    int tag = getWholeTag(row, offset);
-    return tag < PartitionTags.CHECKED ? tag : PartitionTags.NONE;
+    return PartitionTags.getOrderTag(getWholeTag(row, offset));
   }
 
   /** Returns a copy of {@code row}, a result of {@link #markRow}, with another tag. */

@@ -23,8 +23,9 @@ final class ContestedEvents {
       "a grouping after the first holds the event of another key, or a retraction with this"
           + " record's timestamp, under the same time and %s. If the event has moved, send the"
           + " retraction of the old one, and then the new one again with a later timestamp."
-          + " Otherwise retract this event, send the other one again, and give this one an id that"
-          + " is unique in the source.";
+          + " Otherwise retract this event, then send the other one again with a later timestamp or"
+          + " _created_time than that retraction, and give this one an id that is unique in the"
+          + " source.";
 
   private final IngestContext context;
 

@@ -69,13 +69,15 @@ final class RecordPositioner {
 
   private int selectPartitionTag(ConsumerRecord<byte[], byte[]> record) {
     if (hasSeveralGroupings && tieOrder != TieOrder.OFFSET) {
-      return PartitionTags.encodeUnorderedPartition(record.partition());
+      return PartitionTags.encodeUnorderedPartition(record.topic(), record.partition());
     } else if (!needsFixedPartitions) {
       return PartitionTags.NONE;
+    } else if (record.key() != null) {
+      return PartitionTags.encodePartition(record.partition());
     }
-    return record.key() == null
-        ? PartitionTags.KEYLESS
-        : PartitionTags.encodePartition(record.partition());
+    return hasSeveralGroupings
+        ? PartitionTags.encodeKeylessPartition(record.topic(), record.partition())
+        : PartitionTags.KEYLESS;
   }
 
   private long computeTieValue(
@@ -101,7 +103,8 @@ final class RecordPositioner {
                       : ", with a new revision if it has saved records,"));
     }
     // Producers spread records without a key over the partitions, whose offsets are unrelated.
-    if (tieOrder == TieOrder.OFFSET && partitionTag != PartitionTags.KEYLESS) {
+    if (tieOrder == TieOrder.OFFSET
+        && PartitionTags.getOrderTag(partitionTag) != PartitionTags.KEYLESS) {
       return epochTie;
     }
     // A later grouping identifies an event without its first key, so a retraction under one first

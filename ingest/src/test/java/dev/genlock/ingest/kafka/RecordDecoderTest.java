@@ -19,9 +19,11 @@ import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.EventFanOut;
 import dev.genlock.core.row.EventKey;
+import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowPosition;
+import dev.genlock.core.row.StreamOrigin;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.KeyFormat;
@@ -37,6 +39,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordDecoderTest {
@@ -209,6 +212,29 @@ class RecordDecoderTest {
 
     assertThat(computeZonePosition(TieOrder.TIMESTAMP, "b", false, 1, 0, 6))
         .isGreaterThan(computeZonePosition(TieOrder.TIMESTAMP, "a", true, 0, 9, 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TIMESTAMP, 0", "TIMESTAMP, 1", "OFFSET, 0", "OFFSET, 1"})
+  void partitionsOfTwoTopicsHaveDifferentTags(TieOrder tieOrder, int partition) {
+    int tag = computeTag(tieOrder, "orders-1", partition);
+
+    assertThat(PartitionTags.mayDifferInPartition(tag, computeTag(tieOrder, "orders-2", 0)))
+        .isTrue();
+    assertThat(PartitionTags.mayDifferInPartition(tag, computeTag(tieOrder, "orders-1", partition)))
+        .isFalse();
+  }
+
+  private int computeTag(TieOrder tieOrder, String topic, int partition) {
+    byte[] value =
+        JsonCodec.getMapper()
+            .writeValueAsBytes(Map.of("id", "a", "zone", "z", "n", 7, "time", "2027-01-01"));
+    ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(topic, partition, 0, null, value);
+    DecodedRow row = createDecoder(EVENTS, null, null).decodeRecord(record);
+    return StreamOrigin.getWholeTag(
+        new RecordPositioner(createSettings(null, null), EVENTS, tieOrder, 2)
+            .positionRow(record, row, 0),
+        0);
   }
 
   private void assertRetractionStops(TieOrder tieOrder, @Nullable String recordKey) {

@@ -30,7 +30,8 @@ public record ClientReply(long requestId, Body body) {
    * @param supersededRows the indexes of those that are not served, because the key has a newer
    *     row. For a row of a merge load or session that lost only by its bytes, the bit at its index
    *     plus the row count is set too. For each of the {@link dev.genlock.core.row.ContestedRows},
-   *     the bit at its index plus twice the row count is set.
+   *     the bit at its index plus twice the row count is set, and the one at its index only if it
+   *     has lost.
    */
   public record Written(BitSet supersededRows, NextRound nextRound) implements Body {
 

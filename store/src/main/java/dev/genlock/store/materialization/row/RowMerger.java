@@ -69,13 +69,17 @@ public final class RowMerger {
             || result == DataVersionRouter.Result.CONTESTED_LOSER) {
           write.contestedRows.set(write.rowIndex);
         }
-        write.supersededRows.set(write.rowIndex++, result != DataVersionRouter.Result.SAVED);
+        write.supersededRows.set(
+            write.rowIndex++,
+            result != DataVersionRouter.Result.SAVED
+                && result != DataVersionRouter.Result.CONTESTED);
         if (source != null && isDirectWrite) {
           entry.addDirectWrite(id);
         }
       } else if (result == DataVersionRouter.Result.CONTESTED) {
         // A fed generation may be ahead, so a row that loses there contradicts nothing.
         write.contestedRows.set(write.rowIndex - 1);
+        write.supersededRows.clear(write.rowIndex - 1);
       }
     }
   }
