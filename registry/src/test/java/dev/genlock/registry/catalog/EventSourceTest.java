@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSourceTest extends DataVersionFixture {
   private static final String DEFINITIONS =
@@ -575,6 +576,54 @@ class EventSourceTest extends DataVersionFixture {
     assertCompleteSince(isContinued ? since : getNow());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "5, true", "60, false"})
+  void topicThatStartsBeforeTheOldOneIsClosedMustContinueIt(int pauseMinutes, boolean isContinued) {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    long oldToken = openWriter("old");
+    checkpoint("old", oldToken, Instant.EPOCH, getNow());
+    advanceTime(DAY);
+    checkpoint("old", oldToken, Instant.EPOCH, getNow());
+    advanceTime(MINUTE.multipliedBy(pauseMinutes));
+    Instant newStart = getNow();
+    long newToken = openWriter("new");
+    checkpoint("new", newToken, Instant.EPOCH, newStart);
+    advanceTime(HOUR);
+    checkpoint("new", newToken, Instant.EPOCH, getNow());
+
+    call(new AdminRequest.CloseWriter("stats", 1, "old", 0));
+
+    assertCompleteSince(isContinued ? since : newStart);
+  }
+
+  @Test
+  void closingALaterTopicKeepsTheStartOfTheFirst() {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    long token = openWriter("first");
+    checkpoint("first", token, Instant.EPOCH, getNow());
+    advanceTime(DAY);
+    checkpoint("second", openWriter("second"), Instant.EPOCH, getNow());
+    advanceTime(DAY);
+    checkpoint("first", token, Instant.EPOCH, getNow());
+
+    call(new AdminRequest.CloseWriter("stats", 1, "second", 0));
+
+    assertCompleteSince(since);
+  }
+
+  @Test
+  @ExpectedToFail("merge-load-hides-overdue-load")
+  void mergeLoadOfOneEventDoesNotAdvanceTheWatermarkOfALoadedSource() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
+    Instant asOf = getNow().minus(DAY);
+    loadEvents(asOf.minus(DAY), asOf);
+    loadUnstatedEvent(getNow(), getNow());
+    advanceTime(MINUTE);
+    assertWatermark(asOf);
+  }
+
   @Test
   void secondTopicNeedNotReachTheLoad() {
     Instant since = getNow().minus(DAY);
@@ -606,6 +655,20 @@ class EventSourceTest extends DataVersionFixture {
       assertWatermark(asOf);
       since = asOf;
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"max_lag: 1m\n    max_idle: 10m", "max_lag: 2d\n    max_idle: 1d"})
+  void repairIsNoProgressAfterALoadWithAnEventAfterItsAsOfTime(String limits) {
+    apply(DEFINITIONS.replace("max_lag: 1m\n    max_idle: 10m", limits));
+    Instant asOf = getNow().minus(HOUR.multipliedBy(5));
+    Instant since = asOf.minus(DAY);
+    call(new AdminRequest.SealLoad("stats", 1, 1, 1, asOf, asOf.plus(SECOND), false, since));
+    push(1, asOf.minus(HOUR));
+    advanceTime(MINUTE);
+
+    assertWatermark(asOf);
+    assertCompleteSince(since);
   }
 
   @Test

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     ascending. They count again once later loads have filled the time in between.
  * @param laterPeriods those that loads of a feeding generation have stated after the end of its
  *     history, ascending. They likewise count once the time in between is filled.
+ * @param newestLoadedEventMicros the newest event time of the merge loads of an event source, if
+ *     one is recorded
  */
 @Copyable
 public record Baseline(
@@ -28,7 +30,8 @@ public record Baseline(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeSinceMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFixedStart,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> detachedPeriods,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> laterPeriods)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> laterPeriods,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long newestLoadedEventMicros)
     implements BaselineBuilder.With {
   /** Releases before 0.4.1 stored no {@code detachedPeriods} and {@code laterPeriods}. */
   public Baseline {
@@ -37,7 +40,7 @@ public record Baseline(
   }
 
   public Baseline(boolean complete, long snapshotMicros, long newestEventMicros) {
-    this(complete, snapshotMicros, newestEventMicros, null, false, List.of(), List.of());
+    this(complete, snapshotMicros, newestEventMicros, null, false, List.of(), List.of(), null);
   }
 
   Baseline withFixedStart(long sinceMicros) {
@@ -52,6 +55,20 @@ public record Baseline(
         sinceMicros,
         hasFixedStart,
         detachedPeriods,
-        laterPeriods);
+        laterPeriods,
+        newestLoadedEventMicros);
+  }
+
+  Baseline addLoadedEvent(long eventMicros) {
+    return withNewestLoadedEventMicros(
+        newestLoadedEventMicros == null
+            ? eventMicros
+            : Math.max(newestLoadedEventMicros, eventMicros));
+  }
+
+  /** Returns whether an event is newer than {@code timeMicros} and than all loaded events. */
+  boolean hasWrittenEventAfter(long timeMicros) {
+    return newestEventMicros > timeMicros
+        && (newestLoadedEventMicros == null || newestEventMicros > newestLoadedEventMicros);
   }
 }

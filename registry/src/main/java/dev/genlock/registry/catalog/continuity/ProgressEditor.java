@@ -57,9 +57,11 @@ public final class ProgressEditor {
     pushes = progress.pushes();
     streamStart = progress.streamStart();
     pushRun = progress.pushRun();
-    if (streamStart == null && source.definition().isEventSource() && hasStartedInput()) {
+    if (streamStart == null
+        && source.definition().isEventSource()
+        && !listStartedInputs().isEmpty()) {
       // Merge loads and releases before 0.4.1 record no start, so the history dates their inputs.
-      streamStart = new StreamStart(createCoverage().getOriginMicros(), null);
+      streamStart = new StreamStart(createCoverage().getOriginMicros());
     }
   }
 
@@ -193,28 +195,40 @@ public final class ProgressEditor {
    *
    * @param firstRecordTime when the input already had a record, or null
    */
-  public void observeInputStart(InputInterval interval, @Nullable Instant firstRecordTime) {
+  public void observeInputStart(
+      String input, InputInterval interval, @Nullable Instant firstRecordTime) {
+    // An input that started before 0.4.1 began at an unknown time, and so gets none of its own.
+    boolean hasOwnStart =
+        !inputs.getOrDefault(input, InputInterval.UNSTARTED).isStarted()
+            || (streamStart != null && streamStart.inputFirstMicros().containsKey(input));
     addStreamTimes(
+        hasOwnStart ? input : null,
         nowMicros,
         interval.sinceMicros(),
         interval.untilMicros(),
         firstRecordTime == null ? NONE : Timestamps.toMicros(firstRecordTime));
   }
 
-  /** Records that an input was producing at those of {@code timesMicros} that are positive. */
-  private void addStreamTimes(long... timesMicros) {
+  /**
+   * Records that an input was producing at those of {@code timesMicros} that are positive.
+   *
+   * @param input its name, or null if its own start is not recorded
+   */
+  private void addStreamTimes(@Nullable String input, long... timesMicros) {
     for (long timeMicros : timesMicros) {
       if (timeMicros > 0 && source.definition().isEventSource()) {
         streamStart =
-            streamStart == null
-                ? new StreamStart(timeMicros, null)
-                : streamStart.addTime(timeMicros);
+            Objects.requireNonNullElse(streamStart, new StreamStart(timeMicros))
+                .addTime(input, timeMicros);
       }
     }
   }
 
-  private boolean hasStartedInput() {
-    return createContinuity().listInputs().stream().anyMatch(input -> input.interval().isStarted());
+  private List<String> listStartedInputs() {
+    return createContinuity().listInputs().stream()
+        .filter(input -> input.interval().isStarted())
+        .map(Continuity.Input::name)
+        .toList();
   }
 
   public void addCheckpoint(String input, InputInterval interval) {
@@ -264,9 +278,13 @@ public final class ProgressEditor {
       recordLoss(
           gapEndMicros, "input %s was closed with a gap: %s".formatted(name, interval.cause()));
     }
-    if (streamStart != null && interval != null && interval.isStarted() && !hasStartedInput()) {
+    if (streamStart != null && interval != null && interval.isStarted()) {
       streamStart =
-          streamStart.closeInputs(interval.untilMicros(), createContinuity().getMaxIdleMicros());
+          streamStart.closeInput(
+              name,
+              interval.untilMicros(),
+              listStartedInputs(),
+              createContinuity().getMaxIdleMicros());
     }
   }
 
@@ -304,6 +322,7 @@ public final class ProgressEditor {
     pushRun = new PushRun(startMicros, pushes.getLastMicros(), true);
     if (createContinuity().hasPushInput()) {
       addStreamTimes(
+          null,
           streamed.getFirst().startMicros(),
           pushes.toInterval(source.getMaxPushPauseMicros()).sinceMicros());
     }
@@ -331,7 +350,7 @@ public final class ProgressEditor {
         Math.max(
             Math.max(reachedMicros, declaredCompleteUntilMicros),
             createCoverage().getStatedSinceMicros());
-    boolean hasNewerEvents = baseline.newestEventMicros() > reachedMicros;
+    boolean hasNewerEvents = baseline.hasWrittenEventAfter(reachedMicros);
     // A report that the registry receives late may span a whole stream.
     long firstMicros = Interval.merge(periods, 0).getFirst().startMicros();
     if (continuity.isDeclared(SourceDefinition.PUSH_INPUT)
@@ -417,10 +436,19 @@ public final class ProgressEditor {
       }
       addMergeLoad(dateMicros, isCurrent);
     }
-    if (load.newestEventTime() != null) {
-      observeEventTime(Timestamps.toMicros(load.newestEventTime()));
-    }
+    observeLoadedEvents(load);
     return isCurrent;
+  }
+
+  private void observeLoadedEvents(SealLoad load) {
+    if (load.newestEventTime() == null) {
+      return;
+    }
+    long eventMicros = Timestamps.toMicros(load.newestEventTime());
+    observeEventTime(eventMicros);
+    if (source.definition().isEventSource()) {
+      baseline = baseline.addLoadedEvent(eventMicros);
+    }
   }
 
   /**
@@ -435,9 +463,7 @@ public final class ProgressEditor {
     }
     addLaterPeriods(
         List.of(new Interval(computeSinceMicros(load.completeSince()), computeDateMicros(load))));
-    if (load.newestEventTime() != null) {
-      observeEventTime(Timestamps.toMicros(load.newestEventTime()));
-    }
+    observeLoadedEvents(load);
   }
 
   /** Adds to the history those of {@code addedPeriods} and the waiting ones that it reaches. */
@@ -543,7 +569,8 @@ public final class ProgressEditor {
             null,
             source.definition().isEventSource(),
             List.of(),
-            List.of()));
+            List.of(),
+            null));
     setSnapshot(
         asOfMicros,
         completeSince == null

@@ -175,7 +175,9 @@ public final class WriterManager {
       if (writer.interval().isStarted()) {
         editor.editProgress(
             fedId,
-            progress -> progress.observeInputStart(writer.interval(), request.firstRecordTime()));
+            progress ->
+                progress.observeInputStart(
+                    writer.input(), writer.interval(), request.firstRecordTime()));
         addInterval(editor, fedId, writer);
       }
     }
