@@ -106,7 +106,9 @@ final class SubstitutionCheck {
       } else if (column.type() == ValueType.BYTES && mayBeHexadecimal(schema, value)) {
         throw invalidArgument(
                 "the bytes may be hexadecimal or in Base64. Set the connector's binary.handling.mode=bytes"
-                    + (schema == null ? ", and value.converter.schemas.enable=true" : ""))
+                    + (schema == null
+                        ? ", and value.converter.schemas.enable=true. Then skip this record, and update its row in the database so that it is sent again"
+                        : ""))
             .withContext("field " + name);
       }
       checkDefault(name, schema, value);

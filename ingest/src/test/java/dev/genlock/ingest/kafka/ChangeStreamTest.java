@@ -301,6 +301,18 @@ class ChangeStreamTest {
   }
 
   @Test
+  @ExpectedToFail("valid-base64-stops-change-stream")
+  void shortBase64ThatLooksHexadecimalPassesAsTheFirstValue() {
+    valueType = ValueType.BYTES;
+
+    assertThat(
+            createDecoder()
+                .decodeRecord(createRecord(KEY, "{" + ROW_FIELDS + "'abcd'}"))
+                .isDelete())
+        .isFalse();
+  }
+
+  @Test
   void shortBytesThatLookHexadecimalPassOnceAnEventHasShownBase64() {
     valueType = ValueType.BYTES;
     RecordDecoder decoder = createDecoder();

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the period for which a node states that every record is saved. */
 @Tag("slow")
@@ -53,6 +54,20 @@ class StatedIntervalTest extends IngestFixture {
     runNode();
 
     assertThat(generation.firstRecordMillis).isEqualTo(START_MILLIS - 2 * HOUR_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "upgraded-topic-is-dated-by-first-read",
+      withExceptions = AssertionError.class)
+  void recordsThatAnEarlierReleaseHasReadDateTheTopic() {
+    topic.append(0, START_MILLIS - HOUR_MILLIS, "a", ROW);
+    generation.addLegacyWriter(
+        "kafka", Map.of(topic.getId() + "/0", 1L), Long.MIN_VALUE, START_MICROS);
+
+    runNode();
+
+    assertThat(generation.firstRecordMillis).isEqualTo(START_MILLIS - HOUR_MILLIS);
   }
 
   @Test
