@@ -45,6 +45,31 @@ With pinning, the slowest reads at 1.2 to 1.8M spent 14 to 27 ms in sockets in t
 
 One load loop per CPU takes 5 to 8% less CPU time, but a loop with two clients fell behind at 2.1M, so it is not kept.
 
+## Against release 0.4.0 and Valkey
+
+5cdc94db alternated with d51abfdb three times on 32 AMD EPYC vCPUs, at full size. [The performance page](../docs/performance.md#reads-beside-valkey) has the commands, and the figures of d51abfdb and Valkey.
+A script pinned the load loops of 5cdc94db in the same way, so the two differ only in the product. d51abfdb has all changes of this release, not only the pinning. No answer was wrong.
+
+| Worst window's read p99, ms | 5cdc94db | d51abfdb |
+|---|---|---|
+| 1,000,000 vectors/s | 50, 9.3, 15.7 | 45, 7.0, 7.2 |
+| 1,300,000 | 171, 7.8, 34 | 61, 8.1, 7.1 |
+| 1,600,000 | Reads failed, 36, 105 | 139, 16, 18 |
+| Most steal in a window, % | 29, 0.1, 2.7 | 16, 0.4, 1.3 |
+| Write p99 at 1,300,000 in the last two runs, ms | 116, 299 | 99, 72 |
+| Server CPU per vector there, µs | 8.1, 8.2 | 8.5, 8.4 |
+| The promotion's reply there, s after its request | 1.2, 1.3 | 8.5, 9.0 |
+
+**Twice Valkey's capacity was met in two of three runs.** The host spoiled the first pair. With its load loops pinned, 0.4.0 also passed 1,300,000 once, so a part of the rise from 1,000,000 is the benchmark's.
+The rollback of d51abfdb ended after the last window at all rates of the first run, and at 1,600,000 in the third.
+
+What stands in the way at 1,600,000, in the two quiet runs:
+
+- The servers use 11.4 to 11.5 of their 12 CPUs. The read loops run on 8.3 and wait for 2.4 to 2.5, and the node loops run on 1.7 to 1.8 and wait as long. A node loop has a read loop's weight, so each round delays the read loop on its CPU.
+- The slowest 1% of the reads spend 16 to 18 ms in sockets, and start only 2 to 3 ms late.
+- A read loop takes 5.2 µs per vector there, against 3.8 with full batches and a limit of 1.6. [Its profile is flat](read-loop-cost.md#a-later-profile).
+- The load process's loops use 16 of 20 CPUs, so it would also limit a run to about 2,100,000.
+
 ## Other workloads
 
 Three stores on 6 CPUs and the load process on 4, with periodic changes but no mass rollout. The variants alternated between windows of 5 s, on a busy machine.
