@@ -23,7 +23,7 @@ class CompilerOptionsTest {
                     "dev.genlock.transform",
                     "dev.genlock.store")
                 .stream()
-                .flatMap(type -> type.getMethods().stream())
+                .flatMap(type -> type.getCodeUnits().stream())
                 .map(method -> method.getOwner().getName() + "::" + method.getName())
                 .toList();
     List<String> patterns =
@@ -39,7 +39,8 @@ class CompilerOptionsTest {
             pattern ->
                 methodNames.stream()
                     .noneMatch(
-                        Pattern.compile(pattern.replace(".", "\\.").replace("*", ".*"))
+                        Pattern.compile(
+                                pattern.replace(".", "\\.").replace("$", "\\$").replace("*", ".*"))
                             .asMatchPredicate()))
         .isEmpty();
   }

@@ -47,7 +47,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
           "dev.genlock.store.materialization.WorkReporter::*",
           "dev.genlock.store.materialization.ShardWriter::appendEntry",
           "dev.genlock.store.materialization.Materializer::runRound",
-          "dev.genlock.store.materialization.Materializer*::getAsInt",
+          "dev.genlock.store.materialization.Materializer$RoundTask::getAsInt",
           "dev.genlock.store.materialization.RoundScheduler*::run*",
           "dev.genlock.store.node.CoverageSampler*::*",
           "dev.genlock.store.node.SamplingTasks*::*",

@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +122,7 @@ public final class Materializer {
             this::getSharedTimeNanos,
             () -> loopCount * links.takeDirectPeerCount(),
             links::getSpeedup,
-            this::runRound);
+            new RoundTask());
     nextReportNanos = loop.getNanoTime();
     earliestReportNanos = nextReportNanos;
   }
@@ -436,6 +437,14 @@ public final class Materializer {
     return reference == null
         ? loop.getWallTimeMicros() * 1000
         : reference.getLatestNanos(loop.getNanoTime());
+  }
+
+  /** A compiler option names this class, which it could not reliably do for a lambda. */
+  private final class RoundTask implements IntSupplier {
+    @Override
+    public int getAsInt() {
+      return runRound();
+    }
   }
 
   /**
