@@ -18,6 +18,17 @@ Three alternating runs of 0.4.0 (5cdc94db) and of d027fb7d, on an otherwise idle
 | The vCPUs' wait for the host, s | 55, 87, 14 | 26, 8, 6 |
 
 No read failed after the warm-up, and none was wrong. The server's CPU per vector is about 2% higher. The host disturbed the runs of 0.4.0 more, so the latencies show no difference. The cause of the lower memory is unknown.
-Both releases fail reads in the warm-up, nearly always with "a shard has no reachable reader". That was not traced.
+Both releases fail reads in the warm-up, nearly always with "a shard has no reachable reader". [The cause](bugs/reads-fail-behind-a-backlog.md) was found later.
 
 This workload has no aggregates, Kafka, history node or fault. The costs of those fixes were not measured; each bug's file states what it adds.
+
+## Later measurements
+
+| Cost | Cause | Record |
+|---|---|---|
+| The reply to a promotion of 1,200 new manifests takes 8 to 11 s instead of 1 to 2. Its routes are served after about 1.5 s. | [It waits until the delegates hold the manifests](bugs/outage-after-mass-promotion-hides-manifests.md), which they fetch at 100 a second. | [Rollouts](rollouts-and-the-node-loop.md) |
+| Server CPU per vector is 3 to 5% above 0.4.0's. | Not traced | [Read loops](read-loop-affinity.md) |
+| A store's restart under 600,000 vectors/s takes about 35 s instead of 15. | `/replicated` waits for the compilers. | [Rolling restarts](rolling-restart.md) |
+| A store's warm-up takes 2.3 s more CPU time, also without aggregates. | It compiles their reads. | [Reads of aggregates](aggregate-reads.md) |
+
+The benchmark's rollback follows the promotion's reply, so a run of under 20 s now ends before it.
