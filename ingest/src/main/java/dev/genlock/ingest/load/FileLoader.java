@@ -113,7 +113,8 @@ public final class FileLoader {
                 request.asOf(),
                 findNewestEventTime(validated),
                 false,
-                request.completeSince()));
+                request.completeSince(),
+                findResumedEventTime(validated)));
     if (written.tiedRowCount() > 0) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
@@ -166,7 +167,7 @@ public final class FileLoader {
     }
     Optional.ofNullable(EventRuns.describePauses(source.definition().name(), starts))
         .ifPresent(warnings::add);
-    return Timestamps.toInstant(starts.last());
+    return findResumedEventTime(rows);
   }
 
   /** Repeats the checks of the seal, which follows the writes. */
@@ -196,6 +197,11 @@ public final class FileLoader {
 
   private static @Nullable Instant findNewestEventTime(RowStatistics rows) {
     return rows.getRowCount() == 0 ? null : Timestamps.toInstant(rows.getNewestEventTimeMicros());
+  }
+
+  private static @Nullable Instant findResumedEventTime(RowStatistics rows) {
+    NavigableSet<Long> starts = rows.listEventRunStarts();
+    return starts.isEmpty() ? null : Timestamps.toInstant(starts.last());
   }
 
   private RowStatistics validateRows() {

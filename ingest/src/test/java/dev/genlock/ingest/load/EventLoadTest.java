@@ -136,6 +136,16 @@ class EventLoadTest extends LoadFixture {
   }
 
   @Test
+  void mergeLoadReportsWhereItsEventsLastResume() {
+    String events = "1,a,1,2020-01-01T00:09:00Z,,\n1,a,2,2020-01-01T00:19:00Z,,\n";
+    String file = writeText("a.csv", HEADER + events + "1,a,3,2009-01-01,,\n");
+
+    loadFiles(target, createRequest(file, LoadMode.MERGE, null));
+
+    assertThat(target.seals.getLast().resumedEventTime()).isEqualTo("2020-01-01T00:09:00Z");
+  }
+
+  @Test
   void snapshotStartsAfterItsLastPauseByDefault() {
     String events = "1,a,1,2020-01-01T00:09:00Z,,\n1,a,2,2020-01-01T00:19:00Z,,\n";
     String file = writeText("a.csv", HEADER + events);

@@ -381,6 +381,8 @@ public sealed interface AdminRequest<R> {
    * @param newestEventTime the newest event time in the files, or null if they have no row
    * @param full true for a full snapshot, whose missing keys have been deleted
    * @param completeSince from when the files hold every event of an event source, or null
+   * @param resumedEventTime the first event in the files after their last pause of over {@code
+   *     max_idle}, or null if that is unknown
    */
   record SealLoad(
       String source,
@@ -390,8 +392,30 @@ public sealed interface AdminRequest<R> {
       @Nullable Instant asOf,
       @Nullable Instant newestEventTime,
       boolean full,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant completeSince,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant resumedEventTime)
       implements AdminRequest<SealLoadReply>, SourceWrite {
+    public SealLoad(
+        String source,
+        int generation,
+        long rowCount,
+        long expectedRowCount,
+        @Nullable Instant asOf,
+        @Nullable Instant newestEventTime,
+        boolean full,
+        @Nullable Instant completeSince) {
+      this(
+          source,
+          generation,
+          rowCount,
+          expectedRowCount,
+          asOf,
+          newestEventTime,
+          full,
+          completeSince,
+          null);
+    }
+
     public SealLoad(
         String source,
         int generation,

@@ -51,12 +51,15 @@ final class EventCoverageHistory extends DataVersionFixture {
 
   private final Random random;
   private final Producer producer;
+  private final boolean hasUnstatedLoads;
   private final String maxLag;
   private final Instant start;
   private final List<String> steps = new ArrayList<>();
   private final BitSet loadedHours = new BitSet();
   private final BitSet streamedHours = new BitSet();
+  private final BitSet mergedHours = new BitSet();
   private int hour = FIRST_HOUR;
+  private int reachedHour;
   private int loadGeneration = 1;
   private int replacedUntilHour;
   private int streamStartHour = -1;
@@ -64,9 +67,12 @@ final class EventCoverageHistory extends DataVersionFixture {
   private long token;
   private boolean isStreaming;
 
-  EventCoverageHistory(int seed) {
+  /** With {@code hasUnstatedLoads}, merge loads that state no period are the only producer. */
+  EventCoverageHistory(int seed, boolean hasUnstatedLoads) {
+    this.hasUnstatedLoads = hasUnstatedLoads;
     random = new Random(seed * 7919L);
-    producer = Producer.values()[seed % Producer.values().length];
+    producer =
+        hasUnstatedLoads ? Producer.REPAIRS : Producer.values()[seed % Producer.values().length];
     // A producer of pushes is assumed to send what it held back during a pause within max_lag.
     maxLag = List.of("1m", "never", "2d").get(random.nextInt(producer == Producer.PUSHES ? 2 : 3));
     steps.add("seed %d, %s, max_lag %s".formatted(seed, producer, maxLag));
@@ -113,6 +119,8 @@ final class EventCoverageHistory extends DataVersionFixture {
       default -> {
         if (hasStream()) {
           toggleStream();
+        } else if (hasUnstatedLoads) {
+          mergeRecentHours();
         } else {
           pushRepair();
         }
@@ -131,6 +139,23 @@ final class EventCoverageHistory extends DataVersionFixture {
         new AdminRequest.SealLoad(
             "stats", loadGeneration, 1, 1, asOf, asOf, false, getTime(sinceHour)));
     loadedHours.set(sinceHour, untilHour);
+    reachedHour = Math.max(reachedHour, untilHour);
+  }
+
+  /** Loads one current event, or the last hours. If those continue the history, they must count. */
+  private void mergeRecentHours() {
+    int sinceHour = Math.max(hour - random.nextInt(5), replacedUntilHour);
+    boolean isContinued = sinceHour <= reachedHour && reachedHour < hour;
+    steps.add("merge " + sinceHour + ".." + hour);
+    Instant asOf = random.nextBoolean() ? getNow() : null;
+    call(
+        new AdminRequest.SealLoad(
+            "stats", 1, 1, 1, asOf, getNow(), false, null, getTime(sinceHour)));
+    mergedHours.set(sinceHour, hour);
+    if (isContinued) {
+      reachedHour = hour;
+      assertWatermarkIsCurrent();
+    }
   }
 
   private void replaceHours(int sinceHour, int untilHour) {
@@ -139,6 +164,11 @@ final class EventCoverageHistory extends DataVersionFixture {
         call(createReplace(1, getTime(untilHour)).withCompleteSince(getTime(sinceHour))).changeId();
     finishChange(call(new AdminRequest.SealReplace("stats", 1, changeId, 10)));
     streamedHours.clear(0, untilHour);
+    if (hasUnstatedLoads) {
+      mergedHours.or(loadedHours);
+    }
+    mergedHours.clear(0, untilHour);
+    reachedHour = untilHour;
     // The registry forgets the merge loads after the as-of time, so they are loaded again.
     loadedHours.clear();
     loadedHours.set(sinceHour, untilHour);
@@ -227,7 +257,7 @@ final class EventCoverageHistory extends DataVersionFixture {
   }
 
   private boolean isSaved(int hourIndex) {
-    return loadedHours.get(hourIndex) || streamedHours.get(hourIndex);
+    return loadedHours.get(hourIndex) || mergedHours.get(hourIndex) || streamedHours.get(hourIndex);
   }
 
   /** An hour counts as covered if its middle is, because a producer may be idle for a while. */
@@ -274,6 +304,10 @@ final class EventCoverageHistory extends DataVersionFixture {
     assertThat(getWatermark().completeSinceMicros())
         .as("the start after %s", steps)
         .isLessThanOrEqualTo(Timestamps.toMicros(getTime(sinceHour)));
+    assertWatermarkIsCurrent();
+  }
+
+  private void assertWatermarkIsCurrent() {
     assertThat(getWatermark().watermarkMicros())
         .as("the watermark after %s", steps)
         .isGreaterThanOrEqualTo(Timestamps.toMicros(getNow().minus(MAX_IDLE)));

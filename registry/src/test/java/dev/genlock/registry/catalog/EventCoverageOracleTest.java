@@ -5,19 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares watermarks with the saved events. {@code -Dgenlock.coverage.seeds=N} runs more. */
 @Tag("slow")
 class EventCoverageOracleTest {
   private static final int SEED_COUNT = Integer.getInteger("genlock.coverage.seeds", 120);
 
-  @Test
-  void watermarkCoversOnlySavedEventsAndAllOfThemOnceTheHolesAreLoaded() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void watermarkCoversOnlySavedEventsAndAllOfThemOnceTheHolesAreLoaded(boolean hasUnstatedLoads) {
     List<EventCoverageHistory> histories =
         IntStream.range(0, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> new EventCoverageHistory(seed).runSteps())
+            .mapToObj(seed -> new EventCoverageHistory(seed, hasUnstatedLoads).runSteps())
             .toList();
 
     assertThat(histories.stream().filter(history -> history.repairCount > 0).count())

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSourceTest extends DataVersionFixture {
   private static final String DEFINITIONS =
@@ -614,13 +613,65 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("merge-load-hides-overdue-load")
   void mergeLoadOfOneEventDoesNotAdvanceTheWatermarkOfALoadedSource() {
     apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
     Instant asOf = getNow().minus(DAY);
     loadEvents(asOf.minus(DAY), asOf);
     loadUnstatedEvent(getNow(), getNow());
     advanceTime(MINUTE);
+    assertWatermark(asOf);
+  }
+
+  @Test
+  void filesThatStateNoPeriodAreProgressUntilOneIsSkipped() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 3d"));
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    for (int dayIndex = 0; dayIndex < 3; dayIndex++) {
+      advanceTime(DAY);
+      assertThat(loadLastDay().warnings()).isEmpty();
+      assertWatermark(getNow());
+    }
+    Instant reached = getNow();
+    advanceTime(DAY.multipliedBy(2));
+
+    SealLoadReply reply = loadLastDay();
+    assertThat(reply.progress()).isFalse();
+    assertThat(reply.warnings()).anyMatch(text -> text.contains("--complete-since " + reached));
+    assertWatermark(reached.plus(MINUTE.multipliedBy(10)));
+
+    loadEvents(reached, getNow());
+    assertWatermark(getNow());
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void replaceLoadIsNotContinuedByTheFilesOfALaterHistory() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 3d"));
+    Instant asOf = getNow().minus(DAY);
+    loadEvents(getNow().minus(HOUR), getNow());
+    advanceTime(DAY);
+    loadLastDay();
+
+    int changeId = call(createReplace(1, asOf).withCompleteSince(asOf.minus(DAY))).changeId();
+    finishChange(call(new AdminRequest.SealReplace("stats", 1, changeId, 10)));
+    assertWatermark(asOf);
+  }
+
+  private SealLoadReply loadLastDay() {
+    Instant firstEventTime = getNow().minus(DAY).plus(MINUTE);
+    return call(
+        new AdminRequest.SealLoad("stats", 1, 1, 1, null, getNow(), false, null, firstEventTime));
+  }
+
+  @Test
+  void asOfTimeDoesNotMakeARepairLoadProgress() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
+    Instant asOf = getNow().minus(DAY);
+    loadEvents(asOf.minus(DAY), asOf);
+    Instant eventTime = asOf.minus(HOUR);
+    call(new AdminRequest.SealLoad("stats", 1, 1, 1, getNow(), eventTime, false, null, eventTime));
+    loadUnstatedEvent(getNow(), null);
     assertWatermark(asOf);
   }
 

@@ -9,14 +9,18 @@ import dev.genlock.core.error.RefusalReason;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest.SealLoad;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from the statements of loads and inputs the period in which one grouping of an event
@@ -92,6 +96,54 @@ public record EventCoverage(Continuity continuity) {
             getStatedSinceMicros());
     return resumedMicros >= loadSinceMicros
         || resumedMicros > completeMicros + continuity.getMaxIdleMicros();
+  }
+
+  /** Returns the time from which pushes and merge loads that state no period must continue. */
+  public long getCoveredUntilMicros() {
+    SourceProgress progress = continuity.progress();
+    return Math.max(
+        Math.max(progress.pushes().getLastMicros(), progress.snapshotMicros()),
+        Math.max(progress.declaredCompleteUntilMicros(), getStatedSinceMicros()));
+  }
+
+  /**
+   * Returns whether writes that state no period would hide missing events if they were progress:
+   * they resume over {@code max_idle} after the history, but too early to leave a gap.
+   */
+  boolean hidesPause(long resumedMicros) {
+    long pauseMicros = resumedMicros - getCoveredUntilMicros();
+    return pauseMicros > continuity.getMaxIdleMicros()
+        && pauseMicros <= continuity.source().getMaxPushPauseMicros();
+  }
+
+  /** Like {@link #hidesPause(long)}, for a load that states no period. */
+  public boolean hidesPause(SealLoad load) {
+    Interval period = findLoadedPeriod(load);
+    return continuity.progress().complete()
+        && !load.full()
+        && period != null
+        && hidesPause(period.startMicros());
+  }
+
+  /**
+   * Returns the period that the events of a merge load without a stated one show: from their last
+   * pause to the newest of them. It fills no earlier pause, so it starts no earlier than the
+   * history ends. Returns null if the load has no date.
+   */
+  @Nullable Interval findLoadedPeriod(SealLoad load) {
+    Instant date =
+        Stream.of(load.asOf(), load.newestEventTime())
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElse(null);
+    if (date == null) {
+      return null;
+    }
+    long endMicros = Math.min(Timestamps.toMicros(date), continuity.nowMicros());
+    long resumedMicros =
+        Timestamps.toMicros(Objects.requireNonNullElse(load.resumedEventTime(), date));
+    return new Interval(
+        Math.min(endMicros, Math.max(resumedMicros, getCoveredUntilMicros())), endMicros);
   }
 
   /** Returns where the history starts. A declaration waives gaps, and does not move it. */

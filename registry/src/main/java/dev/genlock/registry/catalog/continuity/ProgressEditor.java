@@ -346,10 +346,8 @@ public final class ProgressEditor {
         || (known.isStream() && known.endMicros() + maxIdleMicros >= reachedMicros)) {
       return periods;
     }
-    long coveredMicros =
-        Math.max(
-            Math.max(reachedMicros, declaredCompleteUntilMicros),
-            createCoverage().getStatedSinceMicros());
+    EventCoverage coverage = createCoverage();
+    long coveredMicros = coverage.getCoveredUntilMicros();
     boolean hasNewerEvents = baseline.hasWrittenEventAfter(reachedMicros);
     // A report that the registry receives late may span a whole stream.
     long firstMicros = Interval.merge(periods, 0).getFirst().startMicros();
@@ -360,14 +358,12 @@ public final class ProgressEditor {
       return periods;
     }
     PushRun run = known.addRepairs(periods, maxIdleMicros);
-    long pauseMicros = run.startMicros() - coveredMicros;
     if (run.endMicros() - run.startMicros() <= maxIdleMicros
-        && (!hasNewerEvents
-            || (pauseMicros > maxIdleMicros && pauseMicros <= source.getMaxPushPauseMicros()))) {
+        && (!hasNewerEvents || coverage.hidesPause(run.startMicros()))) {
       pushRun = run;
       return List.of();
     }
-    if (inputs.isEmpty() && pauseMicros > maxIdleMicros) {
+    if (inputs.isEmpty() && run.startMicros() - coveredMicros > maxIdleMicros) {
       // The loads had taken over from any earlier stream.
       streamStart = null;
     }
@@ -399,9 +395,9 @@ public final class ProgressEditor {
    * Merge loads often only precede a stream. So they stay an input beside a later session only if a
    * current one follows a gap, which that session may not fill.
    */
-  private void addMergeLoad(long dateMicros, boolean isCurrent) {
+  private void addMergeLoad(Interval period, boolean isCurrent) {
     long maxLagMicros = source.getMaxPushPauseMicros();
-    pushes = pushes.withPeriods(List.of(new Interval(dateMicros, dateMicros)), maxLagMicros);
+    pushes = pushes.withPeriods(List.of(period), maxLagMicros);
     if (inputs.isEmpty()
         && isCurrent
         && pushes.toInterval(maxLagMicros).sinceMicros() > toProgress().getBaselineMicros()) {
@@ -410,10 +406,20 @@ public final class ProgressEditor {
   }
 
   /**
+   * Removes the periods of merge loads that belong to another history than the present one. Unlike
+   * a stream, loads send no backlog, so {@code max_lag} must not join the two.
+   */
+  private void clearMergeLoads() {
+    if (pushRun != null && !pushRun.isStream()) {
+      pushes = pushes.withPeriods(List.of());
+    }
+  }
+
+  /**
    * Records a sealed load into the served data version, and returns whether it is dated within
    * {@code max_lag}. Without an as-of time, it is dated by its newest event, and a merge load fills
    * no earlier pause, because it may hold only a few repaired rows. A load of events completes only
-   * the period that it states.
+   * the period that it states, and without one it is progress only if it hides no pause.
    */
   public boolean addLoad(SealLoad load) {
     long dateMicros = computeDateMicros(load);
@@ -426,15 +432,23 @@ public final class ProgressEditor {
       setUnstatedSnapshot(Math.max(baseline.snapshotMicros(), dateMicros));
     } else if (source.definition().isEventSource()) {
       recordWriteTime(nowMicros);
-      if (dateMicros > pushes.getLastMicros()) {
-        addMergeLoad(dateMicros, isCurrent);
+      EventCoverage coverage = createCoverage();
+      Interval period = coverage.findLoadedPeriod(load);
+      if (coverage.hidesPause(load)) {
+        isCurrent = false;
+      } else if (period != null
+          && period.endMicros() > Math.max(pushes.getLastMicros(), baseline.snapshotMicros())) {
+        if (pushes.getLastMicros() < coverage.getOriginMicros()) {
+          clearMergeLoads();
+        }
+        addMergeLoad(period, isCurrent);
         pushRun = Objects.requireNonNullElse(pushRun, new PushRun(NONE, NONE, false));
       }
     } else if (dateMicros > (load.asOf() == null ? pushes.getLastMicros() : NONE)) {
       if (load.asOf() != null || firstWriteMicros == NONE) {
         recordWriteTime(dateMicros);
       }
-      addMergeLoad(dateMicros, isCurrent);
+      addMergeLoad(new Interval(dateMicros, dateMicros), isCurrent);
     }
     observeLoadedEvents(load);
     return isCurrent;
@@ -561,6 +575,10 @@ public final class ProgressEditor {
    * @param completeSince from when it holds every event of an event source, or null
    */
   public void replaceSnapshot(long asOfMicros, @Nullable Instant completeSince) {
+    if (source.definition().isEventSource()
+        && createCoverage().getStatedSinceMicros() > asOfMicros) {
+      clearMergeLoads();
+    }
     restoreBaseline(
         new Baseline(
             true,

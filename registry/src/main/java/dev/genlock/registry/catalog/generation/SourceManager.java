@@ -15,6 +15,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.DeclaredOffsets;
 import dev.genlock.registry.catalog.continuity.EventCoverage;
 import dev.genlock.registry.catalog.continuity.Gap;
@@ -134,16 +135,26 @@ public final class SourceManager {
   }
 
   /**
-   * Returns a warning if the period that {@code load} states does not continue the history. Without
-   * an as-of time that is refused: such loads end at their newest events, and so never touch.
+   * Returns a warning if {@code load} does not continue the history. With a stated period and no
+   * as-of time that is refused: such loads end at their newest events, and so never touch.
    */
   private static List<String> checkStatedPeriod(
       CatalogEditor editor, SourceGeneration source, AdminRequest.SealLoad load) {
-    if (load.completeSince() == null) {
+    if (!source.definition().isEventSource()) {
       return List.of();
     }
     String name = editor.getSourceName(source.id());
     EventCoverage coverage = createCoverage(editor, source);
+    if (load.completeSince() == null) {
+      Continuity continuity = coverage.continuity();
+      // Beside a session, merge loads are no input.
+      return (continuity.hasPushInput() || continuity.listInputs().isEmpty())
+              && coverage.hidesPause(load)
+          ? List.of(
+              "the load is no progress of %1$s, because its events do not follow %2$s without a pause of over max_idle; unless it is a repair, load every event since then with --complete-since %2$s --as-of TIME"
+                  .formatted(name, Timestamps.format(coverage.getCoveredUntilMicros())))
+          : List.of();
+    }
     long sinceMicros = Watermark.toCompleteSinceMicros(load.completeSince());
     long knownMicros = coverage.getStatedSinceMicros();
     long untilMicros = coverage.getStatedUntilMicros(sinceMicros);
