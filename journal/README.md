@@ -199,3 +199,4 @@ Each file records one design decision: the problem, the options with their measu
 - [Whether tests guard the branches on cluster version 3](version-branch-mutants.md)
 - [Do the recorded logs guard every version branch?](version-branches.md)
 - [Checks that release 0.4.1 changed](changed-checks-of-0.4.1.md)
+- [Checks that 0.4.0 had weakened](restored-checks.md)

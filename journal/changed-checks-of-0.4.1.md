@@ -21,10 +21,10 @@ Independent tests compared these with their earlier forms, unless a row says oth
 | `RecordOrderTest` | One lookup for a delete, instead of none | No, by design: that lookup is the fix. |
 | `SoleRegistryClockTest` | The case without any store node starts with one, which then fails. | No: a sole registry node now has no time until a store node has answered. |
 | `CoordinatorTest.promotionWhoseReplacedRouteChangedMeanwhileNeedsNewEvidence` | It expects `CONFLICT`, because its retry undid a rollback. | Not at first, when it lost the check of outdated evidence. Its later form was not compared. |
-| `PromotionWatchTest`, the restart of all nodes | The crash follows after 10 s instead of 3 s. | No: clients now repeat recent counts, so an earlier crash loses none. That case has no test of its own. |
-| `ArchiveStoreTest`, two tests | Only a checkpoint rewrites an archive now, so they save it themselves. | No: they do not show that a checkpoint follows. |
+| `PromotionWatchTest`, the restart of all nodes | The crash follows after 10 s instead of 3 s. | Yes, together with `recentCountsSurviveTheRestartOfTheWholeCluster`, which crashes after 3 s. Clients repeat recent counts, so that crash loses none. |
+| `ArchiveStoreTest`, two tests | Only a checkpoint rewrites an archive now, so they save it themselves. | For replays, `ArchiveCheckpointTest` shows that a checkpoint follows. For many removals within one erasure, no test does. |
 | `PublicationPacerTest`, `PacketCostMeterTest` | They follow the new floor and the new measurement. | Not compared |
-| `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Unchanged for the earlier archives. For the new one, it cannot tell a replay from a resumption. |
+| `UpgradedWritesCheck` | For the archive of 0.4.0, key 11 has the Kafka record's value. | Yes. The count of ingested rows tells a replay from a resumption. |
 | `HistoryScenario` | The stores' clocks replace a margin of 20 ms, and each step also runs with the node stopped. | Stricter, except that a row may be `STALE` or `NOT_FOUND` between its expiry and its observed removal |
 | `RowFileFaultTest.historyNodeReadsTheEntriesOfALoadFromTheDisk` | It runs without checkpoints. It had passed only while its seed placed none in the load. | Equal assertions, in a narrower case |
 | `AuthorityTest.revocationsHoldAfterAnEditOrAFailedAppend` | It runs with credentials of 0.4.0 and with new ones. | Yes |

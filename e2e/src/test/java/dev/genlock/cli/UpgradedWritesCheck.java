@@ -1,5 +1,6 @@
 package dev.genlock.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
@@ -8,10 +9,13 @@ import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayClient;
 import dev.genlock.testing.FreePorts;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -98,10 +102,12 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
 
   void assertIngestNodesResume() throws IOException {
     List<Process> nodes = new ArrayList<>();
+    Map<String, Integer> metricsPorts = new HashMap<>();
     try (TestBroker broker = new TestBroker(release.directory())) {
       try {
         for (String topic : TOPICS) {
-          nodes.add(startIngestNode(topic, broker));
+          metricsPorts.put(topic, FreePorts.findPort());
+          nodes.add(startIngestNode(topic, broker, metricsPorts.get(topic)));
         }
         for (String topic : TOPICS) {
           // Keys 1, 2 and 21 follow the checkpoint. A replay would undo the push of key 11,
@@ -114,6 +120,12 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
                       assertThat(readAmounts(topic + "@1", 1, 2, 21, 3, 11, 20))
                           .as(() -> readIngestLog(topic))
                           .containsExactly("3", "3", "3", "2", tieWinner, NOT_FOUND));
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .untilAsserted(
+                  () ->
+                      assertThat(readMetrics(metricsPorts.get(topic)))
+                          .containsPattern("genlock_ingest_rows_total\\{.*} 3\\.0"));
           String manifest =
               cluster.runForJson("manifest", "create", topic + "@1:*").required("id").asString();
           cluster.runForJson("promote", topic, manifest);
@@ -124,11 +136,18 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
     }
   }
 
-  private Process startIngestNode(String topic, TestBroker broker) throws IOException {
+  private static String readMetrics(int port) throws IOException {
+    try (InputStream body =
+        URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  private Process startIngestNode(String topic, TestBroker broker, int metricsPort)
+      throws IOException {
     List<String> command = KafkaFixture.createIngestCommand(cluster.getProcesses(), topic);
     command.addAll(
-        List.of(
-            "--kafka-servers=" + broker.getAddress(), "--metrics-port=" + FreePorts.findPort()));
+        List.of("--kafka-servers=" + broker.getAddress(), "--metrics-port=" + metricsPort));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(release.getFile(topic + ".log").toFile())

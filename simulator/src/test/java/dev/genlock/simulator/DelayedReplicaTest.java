@@ -80,7 +80,7 @@ class DelayedReplicaTest extends DelayedClusterFixture {
     for (int round = 0; round < 8; round++) {
       offerLoad(1000, 0);
     }
-    assertThat(awaitMaximum(readMillis)).isBetween(500L, 1000L);
+    assertThat(awaitMaximum(readMillis)).isBetween(500L, 700L);
   }
 
   /** A replica that returns could otherwise answer a later read with the older row. */

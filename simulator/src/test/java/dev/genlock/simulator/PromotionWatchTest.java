@@ -222,6 +222,18 @@ class PromotionWatchTest extends SourceClusterFixture {
   }
 
   @Test
+  void recentCountsSurviveTheRestartOfTheWholeCluster() {
+    promoteWithWatch(bad, 30, 0.4);
+    readKeys(bad, 100);
+    runForMillis(3000);
+    cluster.listServers().forEach(server -> server.crash(false, 0));
+    runForMillis(15_000);
+
+    assertThat(readPresentKeyAndAwaitVerdict().finding()).startsWith("50 of 101 values");
+    assertRolledBack();
+  }
+
+  @Test
   void watchThatLostCountsInARestartOfTheWholeClusterDoesNotPass() {
     promoteWithWatch(bad, 30, 0.4);
     readKeys(bad, 100);

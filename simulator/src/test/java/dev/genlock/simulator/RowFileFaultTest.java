@@ -82,7 +82,7 @@ class RowFileFaultTest extends SourceClusterFixture {
       assertThat(damagedIds).isNotEmpty();
       damagedIds.forEach(disk::damageRowFile);
       runUntil(() -> disk.listRowFiles().stream().noneMatch(damagedIds::contains));
-      runForMillis(15_000);
+      runForMillis(5000);
       assertThat(getStore(number).getCount("genlock.store.archives.repaired")).isPositive();
     }
     cluster.storeServers.forEach(store -> store.crash(true, DOWN_NANOS));
@@ -325,7 +325,7 @@ class RowFileFaultTest extends SourceClusterFixture {
 
   /** Also leaves time for a scrub and its repairs. */
   private void waitUntilHealthy() {
-    runForMillis(12_000);
+    runForMillis(4000);
     runUntil(
         () ->
             cluster.getImage().rosters().values().stream()

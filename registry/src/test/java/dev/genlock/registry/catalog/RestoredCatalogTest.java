@@ -49,6 +49,19 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
+  void oneDeclarationEndsTheGapsOfTwoRestores() {
+    CatalogFixture firstTarget = createCluster();
+    restoreCatalog(firstTarget, exportCatalog(this));
+    target.advanceTime(HOUR);
+    restoreCatalog(target, exportCatalog(firstTarget));
+    assertThat(listGaps(target).toString()).containsPattern("(were not restored.*){2}");
+
+    target.call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "replayed"));
+
+    assertThat(listGaps(target)).isEmpty();
+  }
+
+  @Test
   void loadOfTheOldClusterCannotSealANewOne() {
     byte[] catalog = exportCatalog(this);
     int oldChangeId = call(createReplace(1, getNow())).changeId();

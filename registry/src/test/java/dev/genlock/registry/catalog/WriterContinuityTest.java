@@ -165,6 +165,23 @@ class WriterContinuityTest extends ContinuityFixture {
   }
 
   @Test
+  void secondOutageOutlastsASnapshotFromItsStart() {
+    deploy("10m", "never");
+    checkpoint("task", openWriter(1, "task"), null);
+    advanceTime(HOUR);
+    checkpoint("task", openWriter(1, "task"), null);
+    Instant asOf = getNow().plus(MINUTE);
+    advanceTime(HOUR);
+    checkpoint("task", openWriter(1, "task"), null);
+
+    replace(1, asOf);
+    assertNotMaintained(INPUT_GAP);
+
+    replace(1, getNow());
+    assertCanRollBack();
+  }
+
+  @Test
   void repeatedWatermarkAfterARestartDoesNotHideTheOutage() {
     deploy("10m", "never");
     Instant watermark = getNow();

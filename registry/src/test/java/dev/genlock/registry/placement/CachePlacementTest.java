@@ -57,7 +57,7 @@ class CachePlacementTest {
     startCluster(60);
 
     registry.loop.runUntil(
-        60_000,
+        30_000,
         () ->
             getShardCount(CUSTOMERS) == 120
                 && Stream.of(COURIERS, RESTAURANTS, ZONES)

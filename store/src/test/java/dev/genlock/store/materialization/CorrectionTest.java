@@ -36,6 +36,35 @@ class CorrectionTest {
     assertThat(shard.read(1)).isEqualTo(1.0);
   }
 
+  /** A client sends the correction once the time of the stored row has come. */
+  @Test
+  void newRowIsServedAfterTheCorrectionOfTwoFutureRows() {
+    shard.push(new Row(1, 1008, -1.0));
+    shard.push(new Row(1, 1280, -2.0));
+    shard.nowSeconds = 1280;
+    shard.overwrite(new Row(1, 990, 1.0));
+
+    shard.nowSeconds = 1281;
+    assertThat(shard.push(new Row(1, 1281, 2.0)).isEmpty()).isTrue();
+    shard.push(new Row(1, 1008, -1.0), new Row(1, 1280, -2.0));
+
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotReplacesAnOlderRowThatFollowedTheCorrectionOfAFutureRow(boolean isKeyInSnapshot) {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.nowSeconds = 1240;
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.nowSeconds = 1243;
+    shard.push(new Row(1, 1241, 2.0));
+
+    shard.replace(1243, new Row(isKeyInSnapshot ? 1 : 2, 1242, 3.0));
+
+    assertThat(shard.read(1)).isEqualTo(isKeyInSnapshot ? 3.0 : null);
+  }
+
   @Test
   void secondCorrectionKeepsTheFirstOnesBarrier() {
     shard.push(new Row(1, 900, -1.0));
