@@ -32,3 +32,17 @@ This workload has no aggregates, Kafka, history node or fault. The costs of thos
 | A store's warm-up takes 2.3 s more CPU time, also without aggregates. | It compiles their reads. | [Reads of aggregates](aggregate-reads.md) |
 
 The benchmark's rollback follows the promotion's reply, so a run of under 20 s now ends before it.
+
+## With a fault, and with events
+
+Three alternating runs of 0.4.0 and of 3ea8d4c1 on the same kind of VM:
+
+| | 0.4.0 | 3ea8d4c1 |
+|---|---|---|
+| A store is killed at 600,000 vectors/s: worst window's read p99, ms | 13.82, 9.73, 29.18 | 6.56, 8.57, 7.55 |
+| The stores' resident memory in those runs, GB | 9.4 to 9.6 | 8.0 to 8.3 |
+| `aggregates.yaml`: worst window's read p99, ms | 65, 58, 96 | 41, 41, 50 |
+| Its failed reads in the warm-up | 0.7 to 1.4 million | 412,800, 0, 0 |
+
+The new code had 13,000 to 15,000 refused writes in each run of `aggregates.yaml`. Its server CPU per vector was 7% higher in both workloads.
+The sparse and ranking workloads with seed 2 were no slower than on 0.4.0, but a timeout cut several of those runs, and the host favoured the new code on the sparse one.
