@@ -161,13 +161,9 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   }
 
   private long sumSavedPositions(String writer) {
-    return cluster
-        .runWhenAvailable("status", "--json")
-        .parseJson()
-        .path("sources")
+    return getSourceStatus(2)
+        .path("writers")
         .valueStream()
-        .filter(source -> source.path("name").asString().equals(topic + "_stats"))
-        .flatMap(source -> source.path("writers").valueStream())
         .filter(state -> state.path("name").asString().equals(writer))
         .flatMap(state -> state.path("positions").valueStream())
         .mapToLong(position -> position.asLong())

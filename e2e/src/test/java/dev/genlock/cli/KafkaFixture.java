@@ -204,12 +204,17 @@ abstract class KafkaFixture {
   }
 
   JsonNode getSourceStatus() {
+    return getSourceStatus(1);
+  }
+
+  JsonNode getSourceStatus(int generation) {
     return cluster
         .runWhenAvailable("status", "--json")
         .parseJson()
         .path("sources")
         .valueStream()
         .filter(source -> source.path("name").asString().equals(topic + "_stats"))
+        .filter(source -> source.path("generation").asInt() == generation)
         .findFirst()
         .orElseThrow();
   }

@@ -148,10 +148,7 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
     List<String> command = KafkaFixture.createIngestCommand(cluster.getProcesses(), topic);
     command.addAll(
         List.of("--kafka-servers=" + broker.getAddress(), "--metrics-port=" + metricsPort));
-    return new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(release.getFile(topic + ".log").toFile())
-        .start();
+    return ServerProcess.startProcess(command, release.getFile(topic + ".log"));
   }
 
   private String readIngestLog(String topic) {
