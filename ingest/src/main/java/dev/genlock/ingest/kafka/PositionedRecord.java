@@ -1,5 +1,6 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.core.record.Copyable;
 import dev.genlock.core.row.ContestedRows;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowPosition;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
  * @param maxOrderMillis see {@link KafkaResumeState.Partition#maxTimestampMillis}, at this record
  * @param maxRecordMillis see {@link KafkaResumeState.Partition#maxRecordMillis}, at this record
  */
+@Copyable
 @SuppressWarnings("ArrayRecordComponent")
 record PositionedRecord(
     int partition,
@@ -23,31 +25,20 @@ record PositionedRecord(
     DecodedRow row,
     byte[] bytes,
     long maxOrderMillis,
-    long maxRecordMillis) {
+    long maxRecordMillis)
+    implements PositionedRecordBuilder.With {
   RowPosition readPosition() {
     return RowPosition.read(bytes, 0, bytes.length);
   }
 
   /** Returns the record whose row a primary contests if another writer has overtaken its check. */
   PositionedRecord markChecked() {
-    return replaceBytes(StreamOrigin.replaceTag(bytes, PartitionTags.CHECKED));
+    return withBytes(StreamOrigin.replaceTag(bytes, PartitionTags.CHECKED));
   }
 
   /** Undoes {@link #markChecked}. */
   PositionedRecord clearMark() {
-    return replaceBytes(StreamOrigin.replaceTag(bytes, PartitionTags.NONE));
-  }
-
-  private PositionedRecord replaceBytes(byte[] newBytes) {
-    return new PositionedRecord(
-        partition,
-        offset,
-        epochTie,
-        timestampMillis,
-        row,
-        newBytes,
-        maxOrderMillis,
-        maxRecordMillis);
+    return withBytes(StreamOrigin.replaceTag(bytes, PartitionTags.NONE));
   }
 
   ByteBuffer encodeContestedId() {

@@ -32,6 +32,7 @@ final class SessionRowSink implements RowSink {
   private final IngestSettings settings;
   private final BooleanSupplier isStopping;
   private WriterSession session;
+  private long resumeCheckpointMicros;
   private CompletableFuture<SourceWriter> sourceLookup;
   private SourceDefinition definition;
 
@@ -45,7 +46,7 @@ final class SessionRowSink implements RowSink {
     this.writer = writer;
     this.settings = settings;
     this.isStopping = isStopping;
-    session = client.openSession(writer, settings.writerName(), settings.resolveInputName());
+    openSession();
     sourceLookup = CompletableFuture.completedFuture(writer);
     definition = writer.getSource().definition();
   }
@@ -63,7 +64,7 @@ final class SessionRowSink implements RowSink {
 
   @Override
   public long getResumeCheckpointMicros() {
-    return convertToMicros(session.getResumeCheckpointTime());
+    return resumeCheckpointMicros;
   }
 
   @Override
@@ -73,7 +74,12 @@ final class SessionRowSink implements RowSink {
 
   @Override
   public void refreshKnownPartitions() {
+    openSession();
+  }
+
+  private void openSession() {
     session = client.openSession(writer, settings.writerName(), settings.resolveInputName());
+    resumeCheckpointMicros = convertToMicros(session.getResumeCheckpointTime());
   }
 
   @Override
