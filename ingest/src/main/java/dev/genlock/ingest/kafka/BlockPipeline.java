@@ -164,8 +164,7 @@ final class BlockPipeline {
         } else {
           appendRecord(record, hasSeveralGroupings);
         }
-        RowPosition position = record.readPosition();
-        stored = position.compareTo(stored) > 0 ? position : stored;
+        stored = orderCheck.mergePositions(stored, record.readPosition());
       } else {
         countRows(new WriteResult(1, 1));
       }
