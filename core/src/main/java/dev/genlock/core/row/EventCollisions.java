@@ -55,6 +55,25 @@ public final class EventCollisions {
     return false;
   }
 
+  /**
+   * Returns the error for an event in a file that a later row of another first key would replace or
+   * retract in {@code grouping}.
+   */
+  public static GenlockException createFileRefusal(
+      SourceDefinition grouping, Object id, long timeMicros) {
+    EventDefinition events = grouping.requireEvents();
+    return GenlockException.invalidArgument(
+        ("the files have %s %s at %s for more than one %s, so grouping %s would lose an event;"
+                + " give each event an id that is unique in the source. If the event has moved, retract it first,"
+                + " and then add it under its new key in a later row or with a later created time")
+            .formatted(
+                events.idField(),
+                id,
+                Timestamps.format(timeMicros),
+                String.join(" and ", events.groupings().get(0).listEntityNames()),
+                events.getGrouping().listEntityNames()));
+  }
+
   /** Returns the error for {@code row}. It quotes no value, because it may be logged. */
   public GenlockException createRefusal(byte[] row, int offset) {
     EventDefinition events = grouping.requireEvents();

@@ -35,9 +35,14 @@ final class LoadInput implements AutoCloseable {
   /** A replace serves only each key's newest row, which older ones must not mask in the check. */
   private final boolean profilesNewestRows;
 
+  private final boolean isMerge;
+
   private ColumnProfiles profiles;
 
-  /** Receives the arguments of {@link LoadTarget#writeBlock}, and the block's row count. */
+  /**
+   * Receives the arguments of {@link LoadTarget#writeBlock}, and the count of the files' rows in
+   * the block.
+   */
   interface BlockConsumer {
     void acceptBlock(byte[] block, int rowCount, BitSet omittedCopies);
   }
@@ -48,6 +53,7 @@ final class LoadInput implements AutoCloseable {
     this.source = source;
     profiles = new ColumnProfiles(source.definition());
     profilesNewestRows = request.mode() == LoadMode.REPLACE && !source.definition().isEventSource();
+    isMerge = request.mode() == LoadMode.MERGE;
     this.loadTimeMicros = loadTimeMicros;
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     files = DataFiles.findFiles(request.patterns(), request.mode() == LoadMode.REPLACE);
@@ -76,7 +82,7 @@ final class LoadInput implements AutoCloseable {
     }
     if (mayTie != null) {
       spool.readBlocks((block, _, firstPosition) -> tiedRows.addRows(block, firstPosition, mayTie));
-      tiedRows.findTies(profilesNewestRows);
+      tiedRows.findTies(profilesNewestRows, isMerge);
       if (profilesNewestRows && tiedRows.hasSupersededRows()) {
         profiles = profileNewestRows();
       }
@@ -104,17 +110,8 @@ final class LoadInput implements AutoCloseable {
   /** Passes on each block without the {@link TiedRows}, on several threads. */
   void readBlocks(BlockConsumer blockConsumer) {
     spool.readBlocks(
-        (block, rowCount, firstPosition) -> {
-          BitSet tiedCopies = tiedRows.findTiedCopies(rowCount, firstPosition);
-          if (tiedRows.getRowCount() == 0) {
-            blockConsumer.acceptBlock(block, rowCount, tiedCopies);
-            return;
-          }
-          RowBlockWriter remaining = tiedRows.removeTiedRows(block, firstPosition);
-          if (remaining.getRowCount() > 0) {
-            blockConsumer.acceptBlock(remaining.toByteArray(), remaining.getRowCount(), tiedCopies);
-          }
-        });
+        (block, rowCount, firstPosition) ->
+            tiedRows.forwardBlock(block, rowCount, firstPosition, blockConsumer));
   }
 
   /** Returns how many of the validated rows {@link #readBlocks} omits. */

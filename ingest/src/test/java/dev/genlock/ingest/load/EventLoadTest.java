@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventLoadTest extends LoadFixture {
   private static final SourceDefinition SOURCE = parseSource("{name: order_id, type: int64}");
@@ -67,8 +69,43 @@ class EventLoadTest extends LoadFixture {
 
     assertThat(listWrittenCopies(0)).containsExactlyInAnyOrder("-1", "+2", "-3", "+4", "+5");
     assertThat(listWrittenCopies(1))
-        .containsExactlyInAnyOrder("-none", "-b", "+c", "+d", "+e", "+f");
+        .containsExactlyInAnyOrder("-none", "-b", "+c", "-d", "+d", "+e", "+f");
     assertThat(result.rowCount()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,a,7,2020-01-01,,\n2,a,7,2020-01-01,,\n",
+        "2,a,7,2020-01-01,2020-01-03,\n1,a,7,2020-01-01,2020-01-02,\n",
+        "1,a,7,2020-01-01,,\n2,a,7,2020-01-01,,true\n"
+      })
+  void refusesARowThatWouldRemoveTheEventOfAnotherKey(String rows) {
+    assertThatThrownBy(() -> loadFiles(target, writeText("a.csv", HEADER + rows)))
+        .hasMessageContaining("order_id 7 at 2020-01-01T00:00:00Z for more than one");
+    assertThat(target.blocks).isEmpty();
+  }
+
+  @Test
+  void sendsAMovedEventInOneBlockWithItsRetraction() {
+    loadFiles(
+        target,
+        writeText("old.csv", HEADER + "1,a,7,2020-01-01,,\n1,a,7,2020-01-01,,true\n"),
+        writeText("recent.csv", HEADER + "2,a,7,2020-01-01,,\n"));
+
+    assertThat(listWrittenCopies(0)).containsExactlyInAnyOrder("-1", "+2");
+    assertThat(listWrittenCopies(1)).containsExactly("-a", "+a");
+    assertThat(target.blocks.stream().map(EventLoadTest::listCreatedTimes))
+        .anySatisfy(
+            times -> assertThat(times).containsExactly(times.getLast() - 1, times.getLast()));
+  }
+
+  private static List<Long> listCreatedTimes(byte[] block) {
+    List<Long> times = new ArrayList<>();
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+      times.add(RowHeader.getCreatedTimeMicros(block, row.getRowOffset()));
+    }
+    return times;
   }
 
   /** Returns the key of each copy, after a minus sign if it is a retraction. */

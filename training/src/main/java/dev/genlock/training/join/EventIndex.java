@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.EventCollisions;
 import dev.genlock.core.row.GroupingKeys;
 import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowPosition;
@@ -42,12 +44,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventIndex {
   /** What a {@link Version} takes beside its row and a string id. */
-  private static final int HEAP_BYTES_PER_VERSION = 80;
+  private static final int HEAP_BYTES_PER_VERSION = 88;
 
-  /** One version of an event, with either kind of id. */
+  /**
+   * One version of an event, with either kind of id.
+   *
+   * @param firstKeyHash the hash of a file row's key in the first grouping, if this is a later one
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record Version(
-      byte[] row, long numericId, byte @Nullable [] textId, long fileIndex, long visibleMicros) {
+      byte[] row,
+      long numericId,
+      byte @Nullable [] textId,
+      long fileIndex,
+      long visibleMicros,
+      long firstKeyHash) {
     static final Comparator<Version> ORDER =
         Comparator.comparingLong(Version::getEventMicros)
             .thenComparingLong(Version::numericId)
@@ -62,10 +73,22 @@ final class EventIndex {
     }
 
     /** {@code id} is a Long or a String. */
-    static Version create(byte[] row, Object id, long fileIndex, long visibleMicros) {
+    static Version create(
+        byte[] row, Object id, long fileIndex, long visibleMicros, long firstKeyHash) {
       return id instanceof Long number
-          ? new Version(row, number, null, fileIndex, visibleMicros)
-          : new Version(row, 0, ((String) id).getBytes(UTF_8), fileIndex, visibleMicros);
+          ? new Version(row, number, null, fileIndex, visibleMicros, firstKeyHash)
+          : new Version(
+              row, 0, ((String) id).getBytes(UTF_8), fileIndex, visibleMicros, firstKeyHash);
+    }
+
+    private Object getId() {
+      return textId == null ? numericId : new String(textId, UTF_8);
+    }
+
+    private boolean hasTimeAndIdOf(Version other) {
+      return getEventMicros() == other.getEventMicros()
+          && numericId == other.numericId
+          && Arrays.equals(textId, other.textId);
     }
   }
 
@@ -138,6 +161,27 @@ final class EventIndex {
     for (int index = 1; index < times.length; index++) {
       newestMicros.setPlain(index, Math.max(newestMicros.get(index - 1), newestMicros.get(index)));
     }
+    if (grouping.getGroupingIndex() > 0) {
+      keys.values().parallelStream().forEach(key -> checkCollisions(key.versions));
+    }
+  }
+
+  /** Refuses, as a load does, an event that a row of another first key would replace or retract. */
+  private void checkCollisions(List<Version> versions) {
+    versions.sort(Version.ORDER);
+    Set<Long> laterKeyHashes = new HashSet<>();
+    Version last = null;
+    for (Version version : versions.reversed()) {
+      if (last == null || !version.hasTimeAndIdOf(last)) {
+        last = version;
+        laterKeyHashes.clear();
+      } else if (version.firstKeyHash != last.firstKeyHash
+          && laterKeyHashes.add(version.firstKeyHash)
+          && !RowHeader.isTombstone(version.row, 0)) {
+        throw EventCollisions.createFileRefusal(
+            grouping, version.getId(), version.getEventMicros());
+      }
+    }
   }
 
   Collection<Key> getKeys() {
@@ -167,6 +211,7 @@ final class EventIndex {
     private final SourceFields fileFields;
     private final SourceFields fields = new SourceFields(grouping, null, _ -> true);
     private final KeyCodec keyCodec = KeyCodec.of(grouping.entities());
+    private final KeyCodec firstKeyCodec = KeyCodec.of(grouping.getGrouping(0).entities());
     private final RowWriter writer = new RowWriter(RowLayout.of(grouping));
     private final int[] fileIndexes;
     private final @Nullable Object[] values;
@@ -208,8 +253,17 @@ final class EventIndex {
           && key.minMicros - eventMicros < lookbackMicros) {
         int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
         byte[] row = Arrays.copyOf(writer.getBuffer(), length);
-        addVersion(key, Version.create(row, id, fileIndex, visibleMicros));
+        addVersion(
+            key, Version.create(row, id, fileIndex, visibleMicros, hashFirstKey(fileValues)));
       }
+    }
+
+    private long hashFirstKey(@Nullable Object[] fileValues) {
+      if (grouping.getGroupingIndex() == 0) {
+        return 0;
+      }
+      byte[] key = firstKeyCodec.encodeParts(Arrays.copyOf(fileValues, fileFields.getKeyCount()));
+      return KeyHash.compute(key, 0, key.length);
     }
   }
 

@@ -167,7 +167,8 @@ final class RecordedJoin {
               version.row(),
               EventKey.decodeId(idType, version.key(), 0, version.key().length),
               converted.size(),
-              version.timeMicros()));
+              version.timeMicros(),
+              /* firstKeyHash= */ 0));
     }
     return converted;
   }

@@ -149,6 +149,21 @@ class AggregateJoinTest {
   }
 
   @Test
+  void refusesTwoEventsThatALaterGroupingCannotTellApart() throws Exception {
+    String first = "7,a,5,2020-01-01 10:20:00,1.0,false,,\n";
+    String second = "8,a,5,2020-01-01 10:20:00,1.0,false,,\n";
+    String retraction = "7,a,5,2020-01-01 10:20:00,,,,true\n";
+    String labels = createLabels("10:25:00");
+
+    assertThatThrownBy(() -> buildRows(first + second, labels, MONTH_EARLIER, "z@1:customers"))
+        .hasMessageContaining("order_id 5 at 2020-01-01T10:20:00Z for more than one");
+    assertThat(buildRows(first + second, labels, MONTH_EARLIER, "c@1:count_1h"))
+        .containsExactly("1");
+    assertThat(buildRows(first + retraction + second, labels, MONTH_EARLIER, "z@1:customers"))
+        .containsExactly("1");
+  }
+
+  @Test
   void refusesAnEventWithoutAnId() {
     assertThatThrownBy(
             () ->
