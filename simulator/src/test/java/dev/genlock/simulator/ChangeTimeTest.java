@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.serving.ClientReply;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The times that a primary reports to the history node. */
 class ChangeTimeTest extends SourceClusterFixture {
@@ -48,13 +48,13 @@ class ChangeTimeTest extends SourceClusterFixture {
     long acknowledgedMicros = client.getClusterTimeMicros();
     runForMillis(pollDelayMillis);
 
-    assertThat(readChanges(roster, committedIndex).commits().getFirst().timeMicros())
-        .isBetween(stalledMicros, acknowledgedMicros);
+    ClientReply.Commit commit = readChanges(roster, committedIndex).commits().getFirst();
+    assertThat(commit.timeMicros()).isBetween(stalledMicros, acknowledgedMicros);
+    assertThat(commit.latestMicros()).isLessThanOrEqualTo(acknowledgedMicros);
   }
 
   @Test
-  @ExpectedToFail(value = "failover-backdates-write", withExceptions = AssertionError.class)
-  void writeThatOutlastsItsPrimaryIsDatedAtItsCommit() {
+  void writeThatOutlastsItsPrimaryIsUndatedUntilTheTakeover() {
     maxLogLength = Integer.MAX_VALUE / 2;
     startCluster(3);
     Roster roster = cluster.getImage().rosters().values().iterator().next();
@@ -69,8 +69,13 @@ class ChangeTimeTest extends SourceClusterFixture {
         .filter(store -> store.getHost().getName().equals(roster.primary()))
         .forEach(store -> store.crash(false, 1_000_000_000L));
     runForMillis(30_000);
+    runUntil(writeAllKeys()::isDone);
 
-    assertThat(readChanges(roster, committedIndex).commits().getFirst().timeMicros())
-        .isGreaterThan(stalledMicros);
+    List<ClientReply.Commit> commits = readChanges(roster, committedIndex).commits();
+    assertThat(commits.getFirst().timeMicros()).isLessThan(stalledMicros);
+    assertThat(commits.getFirst().latestMicros())
+        .as("the voters return 10 s after the stall was observed")
+        .isBetween(stalledMicros + 10_000_000, commits.getLast().timeMicros());
+    assertThat(commits.getLast().latestMicros()).isZero();
   }
 }

@@ -38,7 +38,10 @@ public final class Tables {
     return "rows-" + sourceId;
   }
 
-  /** Encoded {@link Segment}s. A later one replaces an earlier one with its id. */
+  /**
+   * Encoded {@link Segment}s. A later one replaces an earlier one with its id. A block with a
+   * negated id is an {@link UndatedCommit} of that segment.
+   */
   public static String getSegmentTable(int sourceId) {
     return "segments-" + sourceId;
   }

@@ -11,6 +11,7 @@ import dev.genlock.history.file.HistoryIndex.ShardStream;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.Segment;
 import dev.genlock.history.file.Tables;
+import dev.genlock.history.file.UndatedCommit;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Duration;
@@ -101,7 +102,8 @@ final class ShardFollower {
     }
   }
 
-  private void recordChanges(ClientReply.Changes changes, Map<Integer, Source> sources) {
+  /** Records one reply. {@code sources} are by id, and at least as new as its epoch. */
+  void recordChanges(ClientReply.Changes changes, Map<Integer, Source> sources) {
     List<ShardStream> changedStreams = new ArrayList<>();
     ShardStream current = stream;
     if (current == null || !changes.isContinuous()) {
@@ -218,12 +220,24 @@ final class ShardFollower {
                     getOrStartSegment(current, source, timeMicros).id(),
                     timeMicros,
                     sourceRows.toByteArray()));
+            markIfUndated(sourceId, commit, timeMicros);
             metrics.rows.increment(sourceRows.getRowCount());
           }
         });
-    commit
-        .switchedSourceIds()
-        .forEach(sourceId -> startUnscannedSegment(current, sourceId, timeMicros));
+    for (int sourceId : commit.switchedSourceIds()) {
+      startUnscannedSegment(current, sourceId, timeMicros);
+      markIfUndated(sourceId, commit, timeMicros);
+    }
+  }
+
+  /** {@code commit} has been recorded at {@code timeMicros} in the source's open segment. */
+  private void markIfUndated(int sourceId, ClientReply.Commit commit, long timeMicros) {
+    if (commit.latestMicros() > timeMicros) {
+      int segmentId = Objects.requireNonNull(segments.get(sourceId)).id();
+      addBlock(
+          Tables.getSegmentTable(sourceId),
+          new UndatedCommit(segmentId, timeMicros, commit.latestMicros()).toBlock());
+    }
   }
 
   /**

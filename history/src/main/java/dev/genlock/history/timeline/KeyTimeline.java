@@ -215,7 +215,8 @@ public final class KeyTimeline {
     SpanRows rows = getRows(index);
     if (rows == null
         || !query.source().wasReadable(timeMicros)
-        || rows.mayLackLostRows(timeMicros, query.hasEvents())) {
+        || rows.mayLackLostRows(timeMicros, query.hasEvents())
+        || rows.mayHavePendingCommit(timeMicros, query.hasEvents())) {
       return null;
     }
     if (timeMicros <= rows.span.endMicros()) {

@@ -13,6 +13,7 @@ import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.HistoryIndex.TableFile;
 import dev.genlock.history.file.Segment;
 import dev.genlock.history.file.Tables;
+import dev.genlock.history.file.UndatedCommit;
 import dev.genlock.history.file.WatermarkSample;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -71,21 +72,35 @@ public final class SourceTimeline {
     this.index = index;
     this.query = query;
     Map<Integer, Segment> segments = new TreeMap<>();
+    List<UndatedCommit> undatedCommits = new ArrayList<>();
     readTable(
             Tables.getSegmentTable(query.source.id()),
             Long.MIN_VALUE,
             Long.MAX_VALUE,
-            block -> segments.put(block.tag(), Segment.fromBlock(block)))
+            block -> {
+              if (block.tag() < 0) {
+                undatedCommits.add(UndatedCommit.fromBlock(block));
+              } else {
+                segments.put(block.tag(), Segment.fromBlock(block));
+              }
+            })
         .forEach(file -> lostPeriods.add(new LostPeriod(file.minMicros(), file.maxMicros(), true)));
     Map<Integer, List<Segment>> byStreamId =
         segments.values().stream().collect(Collectors.groupingBy(Segment::streamId));
+    Map<Integer, List<UndatedCommit>> commitsBySegmentId =
+        undatedCommits.stream().collect(Collectors.groupingBy(UndatedCommit::segmentId));
     streams =
         index.streams().stream().filter(stream -> byStreamId.containsKey(stream.id())).toList();
     for (ShardStream stream : streams) {
       List<Span> spans = new ArrayList<>();
       long endMicros = Math.min(stream.endMicros(), query.source.endMicros());
       for (Segment segment : Objects.requireNonNull(byStreamId.get(stream.id())).reversed()) {
-        spans.addFirst(new Span(segment, endMicros, stream.keys().recoveryEpoch()));
+        spans.addFirst(
+            new Span(
+                segment,
+                endMicros,
+                stream.keys().recoveryEpoch(),
+                commitsBySegmentId.getOrDefault(segment.id(), List.of())));
         endMicros = Math.min(endMicros, segment.startMicros() - 1);
       }
       spansByStreamId.put(stream.id(), spans);

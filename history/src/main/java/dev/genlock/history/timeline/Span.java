@@ -1,9 +1,12 @@
 package dev.genlock.history.timeline;
 
 import dev.genlock.history.file.Segment;
+import dev.genlock.history.file.UndatedCommit;
+import java.util.List;
 
 /** A {@link Segment} with the properties of its stream. It includes {@code endMicros}. */
-record Span(Segment segment, long endMicros, long recoveryEpoch) {
+record Span(
+    Segment segment, long endMicros, long recoveryEpoch, List<UndatedCommit> undatedCommits) {
   long getStartMicros() {
     return segment.startMicros();
   }

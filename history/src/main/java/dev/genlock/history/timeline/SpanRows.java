@@ -1,11 +1,13 @@
 package dev.genlock.history.timeline;
 
+import dev.genlock.history.file.UndatedCommit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,24 @@ final class SpanRows {
                   && lost.minMicros() <= span.segment().scanEndMicros()))) {
         RowVersion version = hasEvents || lost.hasSegments() ? null : findVersion(timeMicros);
         if (version == null || version.timeMicros() <= lost.maxMicros()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether an {@link UndatedCommit} that may have been pending at a time wrote this key,
+   * or switched the data version.
+   */
+  boolean mayHavePendingCommit(long timeMicros, boolean hasEvents) {
+    for (UndatedCommit commit : span.undatedCommits()) {
+      if (commit.isUnknownAt(timeMicros)) {
+        Stream<RowVersion> served =
+            hasEvents ? versions.stream() : Stream.ofNullable(findVersion(timeMicros));
+        if (commit.timeMicros() == span.getStartMicros()
+            || served.anyMatch(version -> version.timeMicros() == commit.timeMicros())) {
           return true;
         }
       }

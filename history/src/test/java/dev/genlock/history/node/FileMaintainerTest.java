@@ -3,77 +3,37 @@ package dev.genlock.history.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.genlock.core.definition.ColumnDefinition;
-import dev.genlock.core.definition.EntityDefinition;
-import dev.genlock.core.definition.InitialLoad;
-import dev.genlock.core.definition.SourceDefinition;
-import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
-import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
-import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
-import dev.genlock.core.row.RowLayout;
-import dev.genlock.core.row.RowWriter;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryDirectory;
-import dev.genlock.history.file.HistoryIndex.KeyRange;
 import dev.genlock.history.file.HistoryIndex.ShardStream;
-import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.Segment;
 import dev.genlock.history.file.Tables;
-import dev.genlock.history.timeline.HeapBudget;
-import dev.genlock.history.timeline.KeyTimeline;
-import dev.genlock.history.timeline.SourceTimeline;
 import dev.genlock.location.DataLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each commit has a file of its own, and a row is named by its commit time. */
-class FileMaintainerTest {
-  private static final long UNKNOWN = -1;
-  private static final long ABSENT = 0;
+class FileMaintainerTest extends HistoryFixture {
   private static final long ERASED_KEY = 4711;
   private static final long ERASURE_MICROS = 500;
-  private static final KeyRange KEYS = new KeyRange(1, 1, 1, List.of(0), 0);
   private static final String ROWS = Tables.getRowTable(1);
-  private static final SourceDefinition DEFINITION =
-      new SourceDefinition(
-              "stats",
-              List.of(new EntityDefinition("item", "id", ValueType.INT64)),
-              "time",
-              null,
-              List.of(ColumnDefinition.of("x", ValueType.INT64)),
-              InitialLoad.NONE,
-              null,
-              null,
-              null)
-          .withRetention(Duration.ofSeconds(1));
-  private static final Source SOURCE =
-      new Source(1, 1, 1, DEFINITION, 0, Long.MAX_VALUE, 0, null, 0);
-
-  @TempDir Path path;
-  private HistoryWriter writer;
   private FileMaintainer maintainer;
 
   @BeforeEach
   void startSegment() throws IOException {
-    writer = HistoryWriter.open(new HistoryDirectory(DataLocation.of(path)), "cluster", 0);
     maintainer = new FileMaintainer(writer);
-    writer.updateSources(List.of(SOURCE), 0, 1, 1, List.of());
     Segment segment = new Segment(2, 1, 0, 1, 0);
     writer.append(
         Map.of(Tables.getSegmentTable(1), List.of(segment.toBlock())),
@@ -242,19 +202,8 @@ class FileMaintainerTest {
     return commitBytes(id, micros, createRow(micros));
   }
 
-  private static byte[] createRow(long micros) {
-    RowWriter row = new RowWriter(RowLayout.of(DEFINITION));
-    row.begin(micros, micros);
-    row.setMissing(0, FeatureStatus.NULL);
-    int length = row.finish();
-    return Arrays.copyOf(row.getBuffer(), length);
-  }
-
   private Path commitBytes(long id, long micros, byte[] row) throws IOException {
-    byte[] key = KeyCodec.encodeInt64(id);
-    RowBlockWriter rows = new RowBlockWriter();
-    rows.append(1, key, 0, key.length, row, 0, row.length);
-    writer.append(Map.of(ROWS, List.of(new Block(2, micros, rows.toByteArray()))), List.of());
+    writer.append(Map.of(ROWS, List.of(new Block(2, micros, createRowBlock(id, row)))), List.of());
     writer.flush();
     return getLastFile(ROWS);
   }
@@ -269,25 +218,5 @@ class FileMaintainerTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
-  }
-
-  private List<Long> findRows(long id, long... times) throws IOException {
-    SourceTimeline timeline =
-        new SourceTimeline(
-            writer.directory,
-            writer.directory.readNewestIndex(),
-            new SourceTimeline.Query(SOURCE, Long.MAX_VALUE, 0, new HeapBudget(Long.MAX_VALUE)));
-    KeyTimeline key = timeline.addLookup(KeyCodec.encodeInt64(id), times[0]);
-    Arrays.stream(times).forEach(time -> timeline.addLookup(KeyCodec.encodeInt64(id), time));
-    timeline.readRows();
-    return Arrays.stream(times)
-        .mapToObj(
-            time -> {
-              byte[] row = key.findRow(time);
-              return row == null
-                  ? ABSENT
-                  : KeyTimeline.isUnknownRow(row) ? UNKNOWN : RowHeader.getEventTimeMicros(row, 0);
-            })
-        .toList();
   }
 }

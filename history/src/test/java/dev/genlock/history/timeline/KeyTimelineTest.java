@@ -221,8 +221,8 @@ class KeyTimelineTest {
         new KeyTimeline(
             new SourceTimeline.Query(source, Long.MAX_VALUE, 0, new HeapBudget(Long.MAX_VALUE)),
             List.of(
-                new Span(new Segment(1, 1, 100, 1, 100), 199, 0),
-                new Span(secondSegment, 399, secondRecoveryEpoch)));
+                new Span(new Segment(1, 1, 100, 1, 100), 199, 0, List.of()),
+                new Span(secondSegment, 399, secondRecoveryEpoch, List.of())));
     TIMES.forEach(timeline::addTime);
     timeline.prepareSpans();
     for (Block block : blocks) {

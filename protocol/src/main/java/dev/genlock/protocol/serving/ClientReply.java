@@ -176,13 +176,20 @@ public record ClientReply(long requestId, Body body) {
   /**
    * What one log entry changed.
    *
+   * @param timeMicros no read has returned its rows earlier
+   * @param latestMicros 0, unless the entry may have committed only with a later one, as in a
+   *     failover. Reads then began to return its rows at an unknown time up to this one.
    * @param rows a row block without derived columns
    * @param removedKeys a row block with an empty row for each key whose row expired or was erased
    *     before {@code rows} were written. It omits events.
    * @param switchedSourceIds the sources whose data version was replaced after those rows
    */
   public record Commit(
-      long timeMicros, byte[] rows, byte[] removedKeys, List<Integer> switchedSourceIds) {}
+      long timeMicros,
+      long latestMicros,
+      byte[] rows,
+      byte[] removedKeys,
+      List<Integer> switchedSourceIds) {}
 
   /**
    * The sources of the node's image, and the watermarks of its lease.

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,46 +89,71 @@ public final class ChangeReader {
           if (entries.isEmpty() || version != log.getDiskVersion()) {
             reply.accept(restart);
           } else {
-            readStall(
-                entries.getLast().getIndex(),
-                stallMillis ->
+            long lastIndex = entries.getLast().getIndex();
+            readSuccessor(
+                lastIndex,
+                next ->
                     reply.accept(
-                        stallMillis == null || version != log.getDiskVersion()
+                        (next == null && lastIndex < log.getCommitIndex())
+                                || version != log.getDiskVersion()
                             ? restart
-                            : convertPage(request, entries, stallMillis)));
+                            : convertPage(request, entries, next)));
           }
         });
   }
 
-  /** Yields the stall of a committed entry, or null if the log has lost its successor. */
-  private void readStall(long index, Consumer<@Nullable Integer> onRead) {
+  /** Yields the entry after a committed one, or null if the log has none or has lost it. */
+  private void readSuccessor(long index, Consumer<@Nullable LogEntry> onRead) {
     ShardLog log = replica.getLog();
     if (index >= log.getCommitIndex()) {
-      onRead.accept(getLastStallMillis());
+      onRead.accept(findPendingEntry());
     } else if (index >= log.getCommitIndex() - retained.size()) {
       onRead.accept(
-          retained.stream()
-              .filter(entry -> entry.getIndex() > index)
-              .findFirst()
-              .orElseThrow()
-              .getPreviousStallMillis());
+          retained.stream().filter(entry -> entry.getIndex() > index).findFirst().orElseThrow());
     } else {
       log.readEntries(
-          index + 1,
-          index + 1,
-          1,
-          next -> onRead.accept(next.isEmpty() ? null : next.getFirst().getPreviousStallMillis()));
+          index + 1, index + 1, 1, next -> onRead.accept(next.isEmpty() ? null : next.getFirst()));
     }
   }
 
-  /** Returns the stall of the last committed entry. */
-  private int getLastStallMillis() {
+  /** Returns the first uncommitted entry, or null. */
+  private @Nullable LogEntry findPendingEntry() {
     ShardLog log = replica.getLog();
-    if (log.getLastIndex() > log.getCommitIndex()) {
-      return log.getEntriesAfter(log.getCommitIndex()).getFirst().getPreviousStallMillis();
+    List<LogEntry> pending = log.getEntriesAfter(log.getCommitIndex());
+    return pending.isEmpty() ? null : pending.getFirst();
+  }
+
+  /** Returns the stall of the entry before {@code next}, or of the log's last if that is null. */
+  private int getStallMillis(@Nullable LogEntry next) {
+    if (next != null) {
+      return next.getPreviousStallMillis();
     }
     Primary primary = replica.getPrimary();
     return primary == null ? 0 : primary.commitTracker.getStallMillis();
+  }
+
+  /**
+   * Returns {@link ClientReply.Commit#latestMicros} of the first of {@code entries}, which are
+   * consecutive. An entry that has a time was created after its predecessors had committed.
+   */
+  private long computeLatestMicros(List<LogEntry> entries) {
+    long index = entries.getFirst().getIndex();
+    if (entries.size() == 1 || entries.get(1).getCommitIndex() >= index) {
+      return 0;
+    }
+    Primary primary = replica.getPrimary();
+    long boundMicros =
+        primary == null
+            ? context.session.getClusterTimeMicros()
+            : primary.commitTracker.getCommitBoundMicros(index);
+    long nextMicros =
+        entries.stream()
+            .skip(1)
+            .mapToLong(LogEntry::getTimeMicros)
+            .filter(timeMicros -> timeMicros > 0)
+            .findFirst()
+            .orElse(boundMicros);
+    return Math.min(boundMicros, nextMicros) + getDelayMicros();
   }
 
   void recordEntry(LogEntry entry) {
@@ -163,17 +189,17 @@ public final class ChangeReader {
     long byteCount = 0;
     for (LogEntry entry : entries) {
       if (byteCount >= context.limits.catchUpBytes()) {
-        return convertPage(request, page, entry.getPreviousStallMillis());
+        return convertPage(request, page, entry);
       }
       page.add(entry);
       byteCount += entry.getBytes().length;
     }
-    return describeEnd(true, listCommits(page, getLastStallMillis()), request.needsVersionIds());
+    return describeEnd(true, listCommits(page, findPendingEntry()), request.needsVersionIds());
   }
 
   /** Converts entries, at least one, that others may follow. */
   private ClientReply.Changes convertPage(
-      ClientRequest.ReadChanges request, List<LogEntry> entries, int lastStallMillis) {
+      ClientRequest.ReadChanges request, List<LogEntry> entries, @Nullable LogEntry successor) {
     return new ClientReply.Changes(
         context.session.getImage().epoch(),
         entries.getLast().getIndex(),
@@ -181,7 +207,7 @@ public final class ChangeReader {
         true,
         false,
         entries.getLast().getTimeMicros() + getDelayMicros(),
-        listCommits(entries, lastStallMillis),
+        listCommits(entries, successor),
         Map.of());
   }
 
@@ -218,16 +244,15 @@ public final class ChangeReader {
         versionIds);
   }
 
-  private List<ClientReply.Commit> listCommits(List<LogEntry> entries, int lastStallMillis) {
+  /** {@code successor} follows {@code page} in the log, or is null if no entry does. */
+  private List<ClientReply.Commit> listCommits(List<LogEntry> page, @Nullable LogEntry successor) {
+    List<LogEntry> entries = Stream.concat(page.stream(), Stream.ofNullable(successor)).toList();
     List<ClientReply.Commit> commits = new ArrayList<>();
     RowBlockWriter rows = new RowBlockWriter();
     RowBlockWriter removedKeys = new RowBlockWriter();
-    for (int index = 0; index < entries.size(); index++) {
+    for (int index = 0; index < page.size(); index++) {
       LogEntry entry = entries.get(index);
-      int stallMillis =
-          index + 1 < entries.size()
-              ? entries.get(index + 1).getPreviousStallMillis()
-              : lastStallMillis;
+      int stallMillis = getStallMillis(index + 1 < entries.size() ? entries.get(index + 1) : null);
       rows.clear();
       removedKeys.clear();
       for (RowBlockReader row = entry.readSourceRows(); row.next(); ) {
@@ -250,6 +275,7 @@ public final class ChangeReader {
         commits.add(
             new ClientReply.Commit(
                 entry.getTimeMicros() + Math.max(getDelayMicros(), 1000L * stallMillis),
+                computeLatestMicros(entries.subList(index, entries.size())),
                 rows.toByteArray(),
                 removedKeys.toByteArray(),
                 switchedIds));

@@ -85,6 +85,11 @@ final class CommitTracker {
   /** How long the last entry waited for its decision. The next one records it for the history. */
   private int stallMillis;
 
+  /** The index and the cluster time of the last commit of several entries at once. */
+  private long jointCommitIndex;
+
+  private long jointCommitMicros;
+
   CommitTracker(
       ShardReplica replica,
       ReplicaContext context,
@@ -122,6 +127,11 @@ final class CommitTracker {
 
   int getStallMillis() {
     return stallMillis;
+  }
+
+  /** Returns a cluster time by which the committed entry at {@code index} had committed. */
+  long getCommitBoundMicros(long index) {
+    return index <= jointCommitIndex ? jointCommitMicros : context.session.getClusterTimeMicros();
   }
 
   /** Returns whether an entry of this term, and with it every earlier entry, has committed. */
@@ -347,6 +357,10 @@ final class CommitTracker {
   private void commitLog() {
     phase = Phase.IDLE;
     stalledTicks = 0;
+    if (decidedIndex > log.getCommitIndex() + 1) {
+      jointCommitIndex = decidedIndex;
+      jointCommitMicros = context.session.getClusterTimeMicros();
+    }
     replica.commit(decidedIndex);
     context.metrics.commits.increment();
     deferredQueryIds.forEach(this::handleCommitQuery);
