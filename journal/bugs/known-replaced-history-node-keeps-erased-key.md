@@ -6,7 +6,9 @@
 
 **Cause.** It learned of its successor only when it published the index, after the files.
 
-**Fix.** It lists the indexes before it writes files. What remains is a pause between that listing and the write, followed by a crash. No write to S3 can be made conditional on another object, so that cannot be closed there.
+**Fix.** It creates an empty file, lists the indexes, and only then fills the file. A successor's purge deletes the empty file, so a late write fails or goes to a deleted file. Merges and the rewrites of a purge had no check at all, and now take the same path.
+
+**Open in S3,** for a pause between the listing and the write, followed by a crash. The same reservation was built there, as an empty object and a put with `If-Match`. MinIO of January 2025 accepted that put for a deleted object, so it could not be tested, and it doubles the puts of each flush. It was taken out.
 
 **Considered for the rest, and not built.**
 
@@ -18,6 +20,6 @@
 
 No index lists the file, so no query returns the key meanwhile.
 
-**Test.** `HistoryWriterTest.aFencedWriterDoesNotWriteItsBuffer`.
+**Test.** `HistoryWriterTest.aFencedWriterDoesNotWriteItsBuffer` and the three tests after it, of which the one for S3 is expected to fail.
 
-**Cost.** One more listing for each flush.
+**Cost.** One more listing for each flush, merge and rewrite.

@@ -231,7 +231,7 @@ class HistoryEndToEndTest {
           }
           blocks.add(stored.toBlock());
         });
-    index.tables().put(table, List.of(history.writeBlocks(table, blocks)));
+    index.tables().put(table, List.of(history.writeBlocks(history.reserveFile(table), blocks)));
     assertThat(history.createIndex(version.number() + 1, index)).isTrue();
   }
 

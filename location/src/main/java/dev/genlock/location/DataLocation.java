@@ -124,6 +124,16 @@ public sealed interface DataLocation permits LocalLocation, S3Location {
     return createFile(file -> Files.write(file, content));
   }
 
+  /** Creates this file without content, for {@link #fillFile}. It does nothing in S3. */
+  void reserveFile() throws IOException;
+
+  /**
+   * Durably writes the content of a reserved file, or deletes it on a failure. Not atomic.
+   *
+   * @throws NoSuchFileException if a local file has been deleted since, which leaves no copy
+   */
+  void fillFile(byte[] content) throws IOException;
+
   /**
    * Creates or replaces this file with the content of {@code original}, which must not change any
    * more. It is a hard link within a file system, and the server makes the copy within S3.

@@ -11,6 +11,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +146,24 @@ public record LocalLocation(Path path) implements DataLocation {
           }
         });
     return isCreated[0];
+  }
+
+  @Override
+  public void reserveFile() throws IOException {
+    createDirectories(getDirectory(path));
+    Files.createFile(path);
+  }
+
+  @Override
+  public void fillFile(byte[] content) throws IOException {
+    try {
+      Files.write(path, content, StandardOpenOption.WRITE);
+      syncPath(path);
+      syncPath(getDirectory(path));
+    } catch (IOException e) {
+      Files.deleteIfExists(path);
+      throw e;
+    }
   }
 
   @Override

@@ -229,6 +229,15 @@ public record S3Location(String bucket, String key) implements DataLocation {
     return new S3Upload(this, /* isExclusive= */ true).uploadBytes(content);
   }
 
+  /** A reservation would be useless, because some servers ignore If-Match for a deleted object. */
+  @Override
+  public void reserveFile() {}
+
+  @Override
+  public void fillFile(byte[] content) throws IOException {
+    writeBytes(content);
+  }
+
   @Override
   public void copyFrom(DataLocation original) throws IOException {
     if (original instanceof S3Location source

@@ -146,17 +146,24 @@ public final class HistoryDirectory {
     return root.resolve("tables").listFiles().stream().map(FileEntry::location).toList();
   }
 
-  /** Writes at least one block to a new file. */
-  public TableFile writeBlocks(String table, List<Block> blocks) throws IOException {
+  /** Returns the {@code target} of one write to {@code table}. */
+  public DataLocation reserveFile(String table) throws IOException {
+    DataLocation target = getTableFile(table, UUID.randomUUID() + ".zst");
+    target.reserveFile();
+    return target;
+  }
+
+  /** Writes at least one block to a reserved file. */
+  public TableFile writeBlocks(DataLocation target, List<Block> blocks) throws IOException {
     LongSummaryStatistics times = blocks.stream().mapToLong(Block::timeMicros).summaryStatistics();
-    return writeFile(table, Block.encodeAll(blocks), null, times.getMin(), times.getMax(), 0);
+    return writeFile(target, Block.encodeAll(blocks), null, times.getMin(), times.getMax(), 0);
   }
 
   /** Writes a file that takes the place of {@code file}, also for readers of an older index. */
-  public TableFile rewriteFile(String table, TableFile file, List<Block> blocks)
+  public TableFile rewriteFile(DataLocation target, TableFile file, List<Block> blocks)
       throws IOException {
     return writeFile(
-        table,
+        target,
         Block.encodeAll(blocks),
         file.id(),
         file.minMicros(),
@@ -165,12 +172,12 @@ public final class HistoryDirectory {
   }
 
   /** {@code contents} has what {@link #readFile} returned for each of {@code files}. */
-  public TableFile writeMergedFile(String table, List<TableFile> files, List<byte[]> contents)
-      throws IOException {
+  public TableFile writeMergedFile(
+      DataLocation target, List<TableFile> files, List<byte[]> contents) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     contents.forEach(bytes::writeBytes);
     return writeFile(
-        table,
+        target,
         bytes.toByteArray(),
         null,
         files.stream().mapToLong(TableFile::minMicros).min().orElseThrow(),
@@ -178,11 +185,16 @@ public final class HistoryDirectory {
         files.getFirst().level() + 1);
   }
 
-  private TableFile writeFile(
-      String table, byte[] bytes, @Nullable String id, long minMicros, long maxMicros, int level)
+  private static TableFile writeFile(
+      DataLocation target,
+      byte[] bytes,
+      @Nullable String id,
+      long minMicros,
+      long maxMicros,
+      int level)
       throws IOException {
-    String name = UUID.randomUUID() + ".zst";
-    getTableFile(table, name).writeBytes(bytes);
+    String name = target.getName();
+    target.fillFile(bytes);
     return new TableFile(
         id == null ? name : id,
         name,

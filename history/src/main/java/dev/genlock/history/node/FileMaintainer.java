@@ -139,7 +139,8 @@ final class FileMaintainer {
     }
     List<Block> kept = filter.filterBlocks(index, table, blocks);
     if (!kept.equals(blocks)) {
-      writer.replaceFiles(table, List.of(file), directory.rewriteFile(table, file, kept));
+      writer.replaceFiles(
+          table, List.of(file), directory.rewriteFile(writer.reserveFile(table), file, kept));
     }
     purgedFileIds.add(file.id());
   }
@@ -178,7 +179,8 @@ final class FileMaintainer {
         return;
       }
     }
-    writer.replaceFiles(table, files, directory.writeMergedFile(table, files, contents));
+    writer.replaceFiles(
+        table, files, directory.writeMergedFile(writer.reserveFile(table), files, contents));
   }
 
   private void checkFilesIfDue() throws IOException, InterruptedException {

@@ -9,6 +9,7 @@ import dev.genlock.history.file.HistoryIndex.ShardStream;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.HistoryIndex.TableFile;
 import dev.genlock.history.file.Tables;
+import dev.genlock.location.DataLocation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,8 @@ final class HistoryWriter {
   private @Nullable HistoryIndex unwrittenState;
   private BlockFilter filter = (_, _, blocks) -> blocks;
   private long purgedErasureEpoch;
-  private long indexNumber;
 
+  private final AtomicLong indexNumber = new AtomicLong();
   private volatile HistoryIndex published;
 
   /** By table, the latest time of a block in a file that is dropped or missing. */
@@ -88,7 +90,7 @@ final class HistoryWriter {
   private HistoryWriter(HistoryDirectory directory, HistoryDirectory.Version version) {
     this.directory = directory;
     published = version.index();
-    indexNumber = version.number();
+    indexNumber.set(version.number());
     clusterId = published.clusterId();
     sources = published.sources();
     timeMicros = published.timeMicros();
@@ -281,13 +283,13 @@ final class HistoryWriter {
     Map<String, Future<TableFile>> writes = new HashMap<>();
     unwrittenBlocks.replaceAll((table, blocks) -> filter.filterBlocks(state, table, blocks));
     unwrittenBlocks.values().removeIf(List::isEmpty);
-    if (!unwrittenBlocks.isEmpty()) {
-      checkNotFenced();
-    }
+    Map<String, DataLocation> targets = reserveFiles(unwrittenBlocks.keySet());
     try (ExecutorService threads = Executors.newFixedThreadPool(16, Thread.ofVirtual().factory())) {
       unwrittenBlocks.forEach(
-          (table, blocks) ->
-              writes.put(table, threads.submit(() -> directory.writeBlocks(table, blocks))));
+          (table, blocks) -> {
+            DataLocation target = Objects.requireNonNull(targets.get(table));
+            writes.put(table, threads.submit(() -> directory.writeBlocks(target, blocks)));
+          });
     }
     Throwable failure = null;
     for (Map.Entry<String, Future<TableFile>> write : writes.entrySet()) {
@@ -318,31 +320,60 @@ final class HistoryWriter {
     unwrittenState = null;
   }
 
-  /** The blocks of a process that was paused may hold keys that its successor has erased. */
+  /**
+   * Returns a new file for each of {@code tableNames}. A process that was paused may hold keys that
+   * its successor has erased. So the files are reserved before the check for a successor, and a
+   * later one's purge deletes them, which fails their writes.
+   */
+  private Map<String, DataLocation> reserveFiles(Set<String> tableNames) throws IOException {
+    Map<String, DataLocation> targets = new HashMap<>();
+    try {
+      for (String table : tableNames) {
+        targets.put(table, directory.reserveFile(table));
+      }
+      if (!targets.isEmpty()) {
+        checkNotFenced();
+      }
+    } catch (IOException | FencedException e) {
+      for (DataLocation target : targets.values()) {
+        target.deleteFile();
+      }
+      throw e;
+    }
+    return targets;
+  }
+
+  DataLocation reserveFile(String table) throws IOException {
+    return Objects.requireNonNull(reserveFiles(Set.of(table)).get(table));
+  }
+
   private void checkNotFenced() throws IOException {
     long newestNumber = directory.listIndexNumbers().stream().reduce(0L, Math::max);
-    if (newestNumber > indexNumber && !directory.readNewestIndex().writerId().equals(writerId)) {
-      deleteUnpublishedFiles();
+    if (newestNumber > indexNumber.get()
+        && !directory.readNewestIndex().writerId().equals(writerId)) {
+      synchronized (flushLock) {
+        deleteUnpublishedFiles();
+      }
       throw new FencedException(directory);
     }
   }
 
   private void publishIndex(HistoryIndex index) throws IOException {
-    while (!directory.createIndex(indexNumber + 1, index)) {
+    while (!directory.createIndex(indexNumber.get() + 1, index)) {
       // A request that failed here may have succeeded in S3.
-      if (!directory.readIndex(indexNumber + 1).writerId().equals(writerId)) {
+      if (!directory.readIndex(indexNumber.get() + 1).writerId().equals(writerId)) {
         deleteUnpublishedFiles();
         throw new FencedException(directory);
       }
-      indexNumber++;
+      indexNumber.incrementAndGet();
     }
     // After a long pause, the number can be free because a successor has deleted its old indexes.
     List<Long> numbers = directory.listIndexNumbers();
-    if (numbers.getLast() > indexNumber + 1) {
+    if (numbers.getLast() > indexNumber.get() + 1) {
       deleteUnpublishedFiles();
       throw new FencedException(directory);
     }
-    indexNumber++;
+    indexNumber.incrementAndGet();
     published = index;
     for (long number : numbers.subList(0, Math.max(0, numbers.size() - KEPT_INDEX_COUNT))) {
       directory.deleteIndex(number);

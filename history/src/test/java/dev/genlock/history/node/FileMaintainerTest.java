@@ -3,8 +3,6 @@ package dev.genlock.history.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.genlock.core.image.Erasure;
-import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryDirectory;
@@ -26,8 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each commit has a file of its own, and a row is named by its commit time. */
 class FileMaintainerTest extends HistoryFixture {
-  private static final long ERASED_KEY = 4711;
-  private static final long ERASURE_MICROS = 500;
   private static final String ROWS = Tables.getRowTable(1);
   private FileMaintainer maintainer;
 
@@ -119,9 +115,9 @@ class FileMaintainerTest extends HistoryFixture {
   void purgeLeavesTheUnusedFilesOfOtherTables() throws Exception {
     commitRow(ERASED_KEY, 10);
     List<Block> blocks = List.of(new Block(0, 0, new byte[1]));
-    writer.directory.writeBlocks(Tables.getSegmentTable(1), blocks);
-    writer.directory.writeBlocks(ROWS, blocks);
-    writer.directory.writeBlocks(Tables.getRowTable(99), blocks);
+    writer.directory.writeBlocks(writer.directory.reserveFile(Tables.getSegmentTable(1)), blocks);
+    writer.directory.writeBlocks(writer.directory.reserveFile(ROWS), blocks);
+    writer.directory.writeBlocks(writer.directory.reserveFile(Tables.getRowTable(99)), blocks);
 
     eraseKey();
 
@@ -192,10 +188,7 @@ class FileMaintainerTest extends HistoryFixture {
   }
 
   private void eraseKey(long epoch) throws IOException, InterruptedException {
-    byte[] hashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
-    byte[] digest = new ErasureHasher(hashKey).computeDigest("item", ERASED_KEY);
-    maintainer.maintainFiles(
-        List.of(new Erasure(1, epoch, ERASURE_MICROS, "item", hashKey, digest, true, false)));
+    maintainer.maintainFiles(List.of(createErasure(epoch)));
   }
 
   private Path commitRow(long id, long micros) throws IOException {

@@ -5,6 +5,8 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockWriter;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class HistoryFixture {
   static final long UNKNOWN = -1;
   static final long ABSENT = 0;
+  static final long ERASED_KEY = 4711;
+  static final long ERASURE_MICROS = 500;
   static final KeyRange KEYS = new KeyRange(1, 1, 1, List.of(0), 0);
   static final SourceDefinition DEFINITION =
       new SourceDefinition(
@@ -52,6 +56,12 @@ abstract class HistoryFixture {
   void openHistory() throws IOException {
     writer = HistoryWriter.open(new HistoryDirectory(DataLocation.of(path)), "cluster", 0);
     writer.updateSources(List.of(SOURCE), 0, 1, 1, List.of());
+  }
+
+  static Erasure createErasure(long epoch) {
+    byte[] hashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
+    byte[] digest = new ErasureHasher(hashKey).computeDigest("item", ERASED_KEY);
+    return new Erasure(1, epoch, ERASURE_MICROS, "item", hashKey, digest, true, false);
   }
 
   static byte[] createRow(long micros) {

@@ -2,6 +2,7 @@ package dev.genlock.history.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.genlock.history.file.Block;
 import dev.genlock.history.file.HistoryDirectory;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,35 +130,45 @@ class HistoryWriterTest {
 
     assertThatThrownBy(() -> publishBlock(first, 1))
         .isInstanceOf(HistoryWriter.FencedException.class);
-    assertThat(path.resolve("tables")).doesNotExist();
+    assertThat(first.directory.listTableFiles()).isEmpty();
   }
 
-  /** A process that crashed after the write would leave the file. */
+  @Test
+  void aFencedWriterMergesNoFiles() throws IOException {
+    HistoryWriter first = openWriter();
+    for (int tag = 0; tag < 16; tag++) {
+      publishBlock(first, tag);
+    }
+    openWriter();
+
+    assertThatThrownBy(new FileMaintainer(first)::mergeSmallFiles)
+        .isInstanceOf(HistoryWriter.FencedException.class);
+    assertThat(first.directory.listTableFiles()).hasSize(16);
+  }
+
+  @Test
+  void aWriterThatIsFencedJustAfterItsCheckWritesNothing() throws Exception {
+    assertThat(listFilesOfLateWrite(path.toString())).isEmpty();
+  }
+
   @Test
   @ExpectedToFail(
       value = "replaced-history-node-keeps-erased-key",
       withExceptions = AssertionError.class)
-  void aWriterThatIsFencedJustAfterItsCheckWritesNothing() throws IOException {
-    HistoryWriter first = openWriter();
-    FutureTask<HistoryWriter> takeover = new FutureTask<>(this::openWriter);
-    first.setFilter(
-        (_, _, blocks) ->
-            new AbstractList<>() {
-              @Override
-              public Block get(int index) {
-                takeover.run();
-                return blocks.get(index);
-              }
+  void aWriterThatIsFencedJustAfterItsCheckWritesNothingToS3() throws Exception {
+    assertThat(listFilesOfLateWrite(S3Server.getInstance().createBucket() + "/history")).isEmpty();
+  }
 
-              @Override
-              public int size() {
-                return blocks.size();
-              }
-            });
+  /** A successor purges between the first writer's check and its write, after which it crashes. */
+  private static List<DataLocation> listFilesOfLateWrite(String location) throws Exception {
+    HistoryDirectory directory = new HistoryDirectory(DataLocation.parse(location));
+    DataLocation target = HistoryWriter.open(directory, "cluster", 0).reserveFile(TABLE);
+    new FileMaintainer(HistoryWriter.open(directory, "cluster", 0))
+        .maintainFiles(List.of(HistoryFixture.createErasure(1)));
 
-    assertThatThrownBy(() -> publishBlock(first, 1))
-        .isInstanceOf(HistoryWriter.FencedException.class);
-    assertThat(path.resolve("tables")).doesNotExist();
+    var _ =
+        catchThrowable(() -> directory.writeBlocks(target, List.of(new Block(1, 0, new byte[1]))));
+    return directory.listTableFiles();
   }
 
   @Test

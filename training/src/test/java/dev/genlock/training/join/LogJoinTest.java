@@ -174,9 +174,10 @@ class LogJoinTest {
             0,
             Map.of(
                 table,
-                List.of(directory.writeBlocks(table, reads)),
+                List.of(directory.writeBlocks(directory.reserveFile(table), reads)),
                 Tables.MANIFESTS,
-                List.of(directory.writeBlocks(Tables.MANIFESTS, manifests)))));
+                List.of(
+                    directory.writeBlocks(directory.reserveFile(Tables.MANIFESTS), manifests)))));
     return directory;
   }
 
