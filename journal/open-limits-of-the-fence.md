@@ -2,8 +2,6 @@
 
 | Bug | Why it stays |
 |---|---|
-| `later-write-loses-tie` | No fix exists. A repeat without a key or a created time has the same bytes as a deliberate third write. |
-| `unnoticed-suspension` | If both clocks stand still, the node observes nothing. Only a round trip for each read would show it, which is what leases avoid. A hypervisor's generation id would cover some machines; that was not tried. |
 | `owner-measures-stored-values`, `forged-token-skips-history` | Each fix would break a documented use: see [the first](bugs/owner-measures-stored-values.md) and [the second](bugs/forged-token-skips-history.md). |
 | `lost-delegate-disks-need-an-operator` | No safe fix is known. A process on another disk does not prove that its predecessor has ended. |
 | `store-lost-with-registry-fails-reads` | Not attempted. Two of three unpledged delegates cannot extend a lease, because the third alone may confirm an epoch. Requiring two would stop every change when two of three disks are lost. |

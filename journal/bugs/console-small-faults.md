@@ -8,6 +8,6 @@
 
 **Fix.** The coverage has its own table, the status lists each generation once, and such a token counts as refused.
 
-**Test.** `ConsoleEndToEndTest.abbreviatedTokenKeepsTheSignInForm`, for the last.
+**Test.** In that order, `ConsoleEndToEndTest.aggregateShowsItsWindowAndFromWhenItsSourceIsComplete`, `RouteFeaturesTest.routesNameTheirFeatures` and `ConsoleEndToEndTest.abbreviatedTokenKeepsTheSignInForm`.
 
 **Cost.** None.

@@ -149,6 +149,8 @@ class ConsoleEndToEndTest {
     waitUntilShown("last_n(id) window: 1h, limit: 5");
     browser.executeScript("location.hash = '#/sources/visits'");
     waitUntilShown("Complete since beginning");
+    assertThat(getRows("Events")).singleElement().asString().contains("Complete since beginning");
+    assertThat(getRows("Problems")).noneMatch(row -> row.contains("Complete since"));
   }
 
   /** Its open reader changes the order of the deployments that other tests list. */

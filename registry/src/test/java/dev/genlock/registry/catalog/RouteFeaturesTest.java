@@ -18,5 +18,10 @@ class RouteFeaturesTest extends CatalogFixture {
     promote("new", createManifest("pair@1:seconds", "other=pair@1:*"));
     assertThat(host.getImage().deployments().get("new").routes().getFirst().decodeFeatures())
         .hasToString("[{0}, {0, 1}]");
+    assertThat(getStatus().deployments())
+        .allSatisfy(
+            deployment ->
+                assertThat(deployment.manifests().getFirst().generations())
+                    .containsExactly("pair@1"));
   }
 }
