@@ -117,7 +117,7 @@ public final class AdminClient {
     if (request.equals(AdminRequest.GetStatus.ALL) && options.timeoutMillis() == null) {
       return ClientContext.copyOutcome(
           statusQueries
-              .submit(request, () -> sendRequest(AdminRequest.GetStatus.ALL, options))
+              .submit(request, options, () -> sendRequest(AdminRequest.GetStatus.ALL, options))
               .thenApply(request.getReplyType()::cast));
     }
     return sendRequest(request, options);

@@ -2,6 +2,7 @@ package dev.genlock.protocol.admin;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -13,10 +14,13 @@ import java.util.function.Supplier;
 public final class QueryQueue<R> {
   private record Run<R>(Supplier<CompletableFuture<R>> task, CompletableFuture<R> result) {}
 
+  /** An owner's reply omits the sizes of other teams' sources. */
+  private record Key(AdminRequest<?> query, List<String> ownedNames) {}
+
   private final int maxRunningCount;
 
   // Guarded by this.
-  private final Map<AdminRequest<?>, Run<R>> waitingRuns = new LinkedHashMap<>();
+  private final Map<Key, Run<R>> waitingRuns = new LinkedHashMap<>();
   private int runningCount;
 
   public QueryQueue(int maxRunningCount) {
@@ -24,10 +28,15 @@ public final class QueryQueue<R> {
   }
 
   /** {@code task} runs on this thread, or on the one that completes an earlier task. */
-  public CompletableFuture<R> submit(AdminRequest<?> query, Supplier<CompletableFuture<R>> task) {
+  public CompletableFuture<R> submit(
+      AdminRequest<?> query, AdminOptions options, Supplier<CompletableFuture<R>> task) {
+    List<String> ownedNames = options.ownedNames();
     Run<R> run;
     synchronized (this) {
-      run = waitingRuns.computeIfAbsent(query, key -> new Run<>(task, new CompletableFuture<>()));
+      run =
+          waitingRuns.computeIfAbsent(
+              new Key(query, ownedNames == null ? List.of() : ownedNames),
+              key -> new Run<>(task, new CompletableFuture<>()));
     }
     startNextRun();
     return run.result.copy();

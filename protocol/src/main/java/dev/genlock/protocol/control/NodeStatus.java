@@ -147,6 +147,7 @@ public record NodeStatus(
    * @param directWriteMicros the last write of any kind that named this generation; null if there
    *     was none since the upgrade to release 0.3.0
    */
+  @Copyable
   public record Source(
       int sourceId,
       long rowCount,
@@ -154,7 +155,8 @@ public record NodeStatus(
       long newestEventTimeMicros,
       List<Interval> activity,
       GenerationComparison.Result comparison,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros)
+      implements NodeStatusSourceBuilder.With {
     public static Source createEmpty(int sourceId) {
       return createEmpty(sourceId, GenerationComparison.Result.MATCHED);
     }
@@ -213,13 +215,15 @@ public record NodeStatus(
    * @param truncationVariance the variance of the sum of both estimates that is due to samples with
    *     too few fresh rows
    */
+  @Copyable
   public record View(
       int viewId,
       long rowCount,
       long byteCount,
       long freshRowCount,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long failedRowCount,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) double truncationVariance) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) double truncationVariance)
+      implements NodeStatusViewBuilder.With {
     public View(int viewId, long rowCount, long byteCount, long freshRowCount) {
       this(viewId, rowCount, byteCount, freshRowCount, 0, 0);
     }

@@ -17,14 +17,18 @@ import dev.genlock.core.row.RowWriter;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.BeginLoad;
+import dev.genlock.protocol.admin.FeaturesReply;
+import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RowSample;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {
@@ -69,7 +73,6 @@ class MemoryAdmissionTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "owner-measures-stored-values", withExceptions = AssertionError.class)
   void sizesThatAnOwnerSeesDoNotDependOnStoredValues() {
     storeRows(1000, 0);
     AdminOptions owner = AdminOptions.DEFAULT.withOwnedNames(List.of("team_*"));
@@ -85,6 +88,42 @@ class MemoryAdmissionTest extends DataVersionFixture {
                 .map(view -> call(createApply(view), owner).requiredBytes())
                 .distinct())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"team_*, false", "stats, true", ", true"})
+  void ownerSeesOnlyTheSizesOfItsSources(@Nullable String ownedName, boolean seesSizes) {
+    storeRows(1000, 0);
+    apply(formatTextView("team_x", "string", "text + 'a'"));
+    AdminOptions options =
+        AdminOptions.DEFAULT.withOwnedNames(ownedName == null ? List.of() : List.of(ownedName));
+
+    StatusReply status = call(new AdminRequest.GetStatus(null, null, null), options);
+    FeaturesReply.Feature feature =
+        call(new AdminRequest.ListFeatures(null, null), options).features().getFirst();
+
+    assertThat(
+            List.of(
+                status.sources().stream().mapToLong(StatusReply.Source::byteCount).sum(),
+                status.views().getFirst().byteCount(),
+                feature.viewByteCount(),
+                feature.sourceByteCount()))
+        .allMatch(byteCount -> (byteCount > 0) == seesSizes);
+  }
+
+  @Test
+  void ownerIsMeasuredOnItsOwnSourceAndEstimatedOnAnother() {
+    storeRows(200_000, 0);
+    String largeView = formatTextView("team_twice", "string", "text + text");
+    AdminOptions owner = AdminOptions.DEFAULT.withOwnedNames(List.of("team_*"));
+
+    assertThatThrownBy(
+            () -> call(createApply(largeView), owner.withOwnedNames(List.of("team_*", "stats"))))
+        .hasMessageContaining("MiB left for backfills");
+    assertThat(
+            call(createApply(formatTextView("team_length", "int64", "size(text)")), owner)
+                .requiredBytes())
+        .isBetween(3 * 200_000 * 17L, 3 * 200_000 * 22L);
   }
 
   @Test

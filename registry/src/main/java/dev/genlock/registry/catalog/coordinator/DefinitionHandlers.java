@@ -17,6 +17,7 @@ import dev.genlock.registry.host.WorkQueue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The requests that apply, show and compare definitions. */
@@ -51,10 +52,11 @@ final class DefinitionHandlers {
   private static CompletableFuture<byte[]> prepareApply(
       AdminRequest.Apply request, RequestContext context) {
     AdminOptions options = context.options;
+    Predicate<String> evaluatesViews =
+        source ->
+            options.hasAdminRole() || (!options.dryRun() && Ownership.ownsSource(options, source));
     Supplier<CompletableFuture<byte[]>> start =
-        () ->
-            applyDefinitions(
-                context, request.files(), true, options.hasAdminRole() || !options.dryRun());
+        () -> applyDefinitions(context, request.files(), true, evaluatesViews);
     CompletableFuture<byte[]> applied =
         options.idempotencyKey() == null
             ? start.get()
@@ -72,14 +74,16 @@ final class DefinitionHandlers {
         .monitor
         .queryStatus(ShardStatusQuery.Scope.ofSources(null))
         .thenCompose(
-            _ -> applyDefinitions(dryRun, request.files(), false, context.options.hasAdminRole()));
+            _ ->
+                applyDefinitions(
+                    dryRun, request.files(), false, _ -> context.options.hasAdminRole()));
   }
 
   private static CompletableFuture<byte[]> applyDefinitions(
       RequestContext context,
       List<AdminRequest.DefinitionFile> files,
       boolean checkMemory,
-      boolean evaluateViews) {
+      Predicate<String> evaluatesViews) {
     record Prepared(CheckedDefinitions definitions, CatalogSize growth) {}
     LeaderServices services = context.services;
     LongConsumer countText = services.quota.createTextCounter();
@@ -97,7 +101,7 @@ final class DefinitionHandlers {
             prepared ->
                 services
                     .admission
-                    .measureDefinitions(prepared.definitions(), evaluateViews)
+                    .measureDefinitions(prepared.definitions(), evaluatesViews)
                     .thenCompose(
                         report ->
                             services.quota.admitGrowth(

@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.FeaturesReply;
 import dev.genlock.registry.catalog.generation.FeatureUsage;
+import dev.genlock.registry.catalog.generation.Ownership;
 import dev.genlock.registry.catalog.machine.Operation;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -40,7 +41,7 @@ final class FeatureHandlers {
             AdminRequest.ListFeatures.class,
             (request, context) ->
                 context.services.clusterSurveys.submit(
-                    request, () -> reportFeatures(request, context))));
+                    request, context.options, () -> reportFeatures(request, context))));
   }
 
   private static CompletableFuture<byte[]> reportFeatures(
@@ -52,7 +53,12 @@ final class FeatureHandlers {
         .thenCompose(
             evidence ->
                 context.runOnCurrentState(
-                    editor -> AdminCodec.encodeReply(listFeatures(editor, request, evidence))));
+                    editor ->
+                        AdminCodec.encodeReply(
+                            listFeatures(
+                                editor,
+                                request,
+                                Ownership.omitForeignSizes(editor, context.options, evidence)))));
   }
 
   /** Polls until the term ends. A poll that fails is made up for by the next. */

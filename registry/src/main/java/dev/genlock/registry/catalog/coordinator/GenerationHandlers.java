@@ -46,7 +46,7 @@ final class GenerationHandlers {
     return context
         .services
         .admission
-        .measureBackfill(request)
+        .measureBackfill(request, context.options)
         .thenCompose(
             report ->
                 context.commitEdit(

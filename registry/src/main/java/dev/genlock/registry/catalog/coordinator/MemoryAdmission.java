@@ -7,11 +7,13 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.BeginLoadReply;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.MemoryEstimator;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.generation.Ownership;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.LoadReservation.LoadId;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the rows of a backfill or load before it begins, and reserves the memory of loads. */
@@ -36,9 +39,13 @@ final class MemoryAdmission {
     measurer = new RowMeasurer(leader);
   }
 
-  /** Returns the report for an apply, with the sizes of its new views. */
+  /**
+   * Returns the report for an apply, with the sizes of its new views.
+   *
+   * @param evaluatesViews by source name, whether the caller may learn sizes that depend on values
+   */
   CompletableFuture<MemoryReport> measureDefinitions(
-      CheckedDefinitions definitions, boolean evaluateViews) {
+      CheckedDefinitions definitions, Predicate<String> evaluatesViews) {
     CatalogEditor editor = leader.createEditor();
     Map<Integer, Map<String, ViewDefinition>> viewsBySourceId = new TreeMap<>();
     for (CheckedDefinitions.View view : definitions.views()) {
@@ -51,11 +58,12 @@ final class MemoryAdmission {
                 view.fingerprint(), view.body().toDefinition(editor.getSourceDefinition(sourceId)));
       }
     }
-    return measureViews(editor, viewsBySourceId, evaluateViews);
+    return measureViews(editor, viewsBySourceId, evaluatesViews);
   }
 
   /** Returns the report for a new backfill of a stopped view. */
-  CompletableFuture<MemoryReport> measureBackfill(AdminRequest.BackfillView request) {
+  CompletableFuture<MemoryReport> measureBackfill(
+      AdminRequest.BackfillView request, AdminOptions options) {
     CatalogEditor editor = leader.createEditor();
     Map<Integer, Map<String, ViewDefinition>> viewsBySourceId = new TreeMap<>();
     // The state machine refuses an unknown view, unless its idempotency key has a reply already.
@@ -67,7 +75,7 @@ final class MemoryAdmission {
             .put(view.fingerprint(), editor.getViewDefinition(viewId));
       }
     }
-    return measureViews(editor, viewsBySourceId, /* evaluateViews= */ true);
+    return measureViews(editor, viewsBySourceId, source -> Ownership.ownsSource(options, source));
   }
 
   /**
@@ -77,7 +85,7 @@ final class MemoryAdmission {
   private CompletableFuture<MemoryReport> measureViews(
       CatalogEditor editor,
       Map<Integer, Map<String, ViewDefinition>> viewsBySourceId,
-      boolean evaluateViews) {
+      Predicate<String> evaluatesViews) {
     Map<String, Double> rowBytes = new TreeMap<>();
     Map<Integer, List<ViewDefinition>> storedViews = new HashMap<>();
     for (ViewGeneration view : editor.image.views.getAll().values()) {
@@ -99,7 +107,7 @@ final class MemoryAdmission {
                             rows,
                             views.getValue(),
                             storedViews.getOrDefault(source.id(), List.of()),
-                            evaluateViews))
+                            evaluatesViews.test(source.definition().name())))
                 .thenAccept(rowBytes::putAll);
       }
     }

@@ -1,12 +1,14 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import com.google.common.collect.MapMaker;
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.DerivedColumnWriter;
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
@@ -131,8 +133,8 @@ final class RowMeasurer {
    * @param views by fingerprint; one that reads neither {@code source} nor a projection of it is
    *     not evaluated
    * @param storedViews those whose columns are stored already
-   * @param evaluateViews false to omit the sizes that an expression could make depend on the values
-   *     in {@code rows}
+   * @param evaluateViews false to estimate the sizes that an expression could make depend on the
+   *     values in {@code rows}
    */
   CompletableFuture<Map<String, Double>> measureRows(
       SourceGeneration source,
@@ -158,15 +160,16 @@ final class RowMeasurer {
                 newIds.removeIf(id -> !countedColumnIds.add(id));
                 if (newIds.isEmpty()) {
                   rowBytes.put(fingerprint, 0.0);
-                } else if (evaluateViews
-                    && !rows.isEmpty()
+                } else if (!rows.isEmpty()
                     && view.source().isExactProjectionOf(source.definition())) {
                   List<StoredColumn> columns = new ArrayList<>(listColumns(view));
                   columns.removeIf(column -> !newIds.remove(column.getId()));
                   rowBytes.put(
                       fingerprint,
-                      measureColumns(
-                          source, rows, view, columns, MAX_EVALUATED_BYTES / views.size()));
+                      evaluateViews
+                          ? measureColumns(
+                              source, rows, view, columns, MAX_EVALUATED_BYTES / views.size())
+                          : estimateColumns(rows, columns));
                 }
               });
           return rowBytes;
@@ -210,6 +213,18 @@ final class RowMeasurer {
       }
     }
     return Integer.BYTES + (double) byteCount * columns.size() / pairCount;
+  }
+
+  /** Takes the values of variable length together to be as large as a source row. */
+  private static double estimateColumns(List<Row> rows, List<StoredColumn> columns) {
+    List<ValueType> types = columns.stream().map(column -> column.getLayout().getType(0)).toList();
+    return Integer.BYTES
+        + types.stream()
+            .mapToInt(type -> DerivedColumns.SHORT_HEADER_SIZE + type.getFixedWidth())
+            .sum()
+        + (types.stream().allMatch(ValueType::isFixedWidth)
+            ? 0
+            : computeMean(rows, row -> row.value.length));
   }
 
   private static double computeMean(List<Row> rows, ToIntFunction<Row> getByteCount) {

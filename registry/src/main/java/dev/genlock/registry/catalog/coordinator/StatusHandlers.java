@@ -4,6 +4,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.KeyspacesReply;
 import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.registry.catalog.generation.Ownership;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.rollout.ComparisonPlanner;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -25,7 +26,7 @@ final class StatusHandlers {
                 (request.deployments() == null
                         ? context.services.clusterSurveys
                         : context.services.partialSurveys)
-                    .submit(request, () -> reportStatus(request, context))),
+                    .submit(request, context.options, () -> reportStatus(request, context))),
         RequestHandler.forQuery(
             AdminRequest.GetNodes.class, (_, context) -> context.leader.host.describeNodes()),
         RequestHandler.forQuery(
@@ -89,7 +90,8 @@ final class StatusHandlers {
         () ->
             StatusEncoder.encodeStatus(
                 request,
-                new StatusReporter(editor, evidence)
+                new StatusReporter(
+                        editor, Ownership.omitForeignSizes(editor, context.options, evidence))
                     .createStatus(request, nodes, confirmedEpoch)
                     .withAddedWarnings(warnings)));
   }

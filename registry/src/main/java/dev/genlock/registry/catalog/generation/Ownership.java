@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.definition.RequestViewDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewBody;
@@ -8,13 +9,16 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +66,44 @@ public final class Ownership {
           "the files change %s, but the token is the owner only of %s"
               .formatted(Messages.formatList(refused), ownedNames));
     }
+  }
+
+  /** Returns whether the caller is an admin, or the owner of a source or of its groupings. */
+  public static boolean ownsSource(AdminOptions options, String sourceName) {
+    List<String> ownedNames = options.ownedNames();
+    return ownedNames == null
+        || Principal.matchesName(ownedNames, Names.removeGroupingSuffix(sourceName));
+  }
+
+  /**
+   * Returns {@code evidence} with a size of 0 for other teams' sources and their views, if the
+   * caller is an owner. Its own expressions can make these sizes spell stored values.
+   */
+  public static Evidence omitForeignSizes(
+      CatalogEditor editor, AdminOptions options, Evidence evidence) {
+    if (options.ownedNames() == null || options.ownedNames().isEmpty()) {
+      return evidence;
+    }
+    IntPredicate isOwned =
+        sourceId -> {
+          SourceGeneration source = editor.image.sources.find(sourceId);
+          return source != null && ownsSource(options, source.definition().name());
+        };
+    return evidence
+        .withSources(
+            evidence.sources().stream()
+                .map(report -> isOwned.test(report.sourceId()) ? report : report.withByteCount(0))
+                .toList())
+        .withViews(
+            evidence.views().stream()
+                .map(
+                    report -> {
+                      ViewGeneration view = editor.image.views.find(report.viewId());
+                      return view != null && isOwned.test(view.sourceId())
+                          ? report
+                          : report.withByteCount(0);
+                    })
+                .toList());
   }
 
   /** Returns the unretired view generations that the files do not declare, by source name. */
