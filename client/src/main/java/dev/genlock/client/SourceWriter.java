@@ -14,6 +14,7 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.IdempotencyKeySyntax;
@@ -335,6 +336,21 @@ public final class SourceWriter {
   public WriteResult writeCorrection(List<? extends Map<String, ?>> rows, CorrectionToken token) {
 
     return context.await(() -> submitCorrection(rows, token, true));
+  }
+
+  /**
+   * Like {@link #writeCorrection(List, CorrectionToken)}, for a process that writes on behalf of
+   * the caller in {@code options}. The history names that caller, even if another prepared it.
+   */
+  public WriteResult writeCorrection(
+      List<? extends Map<String, ?>> rows, CorrectionToken token, AdminOptions options) {
+    if (!rows.isEmpty()) {
+      client.callAdmin(
+          new AdminRequest.AuditCorrection(
+              source.definition().name(), source.number(), rows.size(), false),
+          options);
+    }
+    return writeCorrection(rows, token);
   }
 
   /** Like {@link #writeCorrection}, but fails with OVERLOADED instead of waiting for space. */

@@ -2,7 +2,6 @@ package dev.genlock.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -136,17 +135,17 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(value = "forged-token-skips-history", withExceptions = AssertionError.class)
-  void tokenThatNoPreparationReturnedIsRefusedOrRecorded() {
+  void tokenThatNoPreparationReturnedIsRecorded() {
     gateway.applyDefinitions("forged");
     try (GenlockClient client = gateway.connectClient()) {
       SourceWriter writer = client.openWriter("forged", 1, null);
       writer.write(List.of(createRow(7, 5, 2)));
       List<Map<String, Object>> rows = List.of(createRow(7, 0, 1));
 
-      var _ = catchThrowable(() -> writer.writeCorrection(rows, forgeToken(writer, rows, 1)));
+      writer.writeCorrection(rows, forgeToken(writer, rows, 1));
 
-      assertThat(readValue("forged")).isEqualTo(countCorrections("forged") == 0 ? 2 : 1);
+      assertThat(readValue("forged")).isEqualTo(1);
+      assertThat(countCorrections("forged")).isOne();
     }
   }
 

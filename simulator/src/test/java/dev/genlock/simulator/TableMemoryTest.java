@@ -2,12 +2,16 @@ package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.genlock.client.SourceWriter;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableMemoryTest extends SourceClusterFixture {
   private static final long LIMIT_BYTES = 24 << 20;
@@ -26,6 +30,37 @@ class TableMemoryTest extends SourceClusterFixture {
 
     assertThatCode(() -> awaitResult(smallSource.writeAsync(createRows(0, 50, "x"))))
         .doesNotThrowAnyException();
+  }
+
+  /** Every caller may see the nodes' memory. Only the first letter matches the stored text. */
+  @Test
+  @ExpectedToFail(value = "owner-measures-stored-values", withExceptions = AssertionError.class)
+  void memoryThatAnOwnerSeesDoesNotDependOnStoredValues() {
+    startCluster(3);
+    awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "x".repeat(20_000))));
+
+    assertThat(measureViewGrowth("x")).isCloseTo(measureViewGrowth("y"), within(1L << 20));
+  }
+
+  private long measureViewGrowth(String letter) {
+    String view =
+        """
+        views:
+          - {name: team_%1$s, source: orders, max_staleness: never,
+             features: [{name: f, type: string, expression: "text.startsWith('%1$s') ? text : ''"}]}
+        """
+            .formatted(letter);
+    long usedBytes = awaitUsedBytes();
+    awaitResult(
+        client.callAdminAsync(
+            new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("view.yaml", view))),
+            AdminOptions.DEFAULT.withOwnedNames(List.of("team_*"))));
+    return awaitUsedBytes() - usedBytes;
+  }
+
+  private long awaitUsedBytes() {
+    runForMillis(5000);
+    return callAdmin(new AdminRequest.GetNodes()).storeNodes().getFirst().memoryUsedBytes();
   }
 
   @Test

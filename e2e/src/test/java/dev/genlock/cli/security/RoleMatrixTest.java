@@ -137,7 +137,7 @@ class RoleMatrixTest {
       DESCRIBE_MANIFEST GetManifest
       WRITE BeginLoad SealLoad BeginReplace SealReplace AbandonDataChange RollBackSource GetDataChange
       WRITE RecordLoadedColumns
-      WRITE GetRecordedWrite RecordWrite RecordCorrection OpenWriter CheckpointWriter CloseWriter
+      WRITE GetRecordedWrite RecordWrite RecordCorrection AuditCorrection OpenWriter CheckpointWriter CloseWriter
       ADMIN DeclareComplete CollectGarbage Erase ExportErasures ImportErasures DropErasures
       ADMIN ExportCatalog GetCatalogPart UploadCatalogPart BeginRestore FinishRestore
       ADMIN DrainNode RemoveNode RecoverShard UpgradeCluster ReshardKeyspace CancelReshard PinKeyspace

@@ -132,7 +132,7 @@ public final class SourceRoutes {
     } else if (body.prepare() && !options.dryRun()) {
       return new PreparedCorrection(writer.prepareCorrection(rows, options).toString());
     } else if (body.correctionToken() != null && !options.dryRun()) {
-      return writer.writeCorrection(rows, CorrectionToken.parse(body.correctionToken()));
+      return writer.writeCorrection(rows, CorrectionToken.parse(body.correctionToken()), options);
     }
     return writer.overwrite(rows, options);
   }

@@ -294,7 +294,9 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
 
     WriteResult result;
     if (hasToken) {
-      result = writer.writeCorrection(rows, CorrectionToken.parse(request.getCorrectionToken()));
+      result =
+          writer.writeCorrection(
+              rows, CorrectionToken.parse(request.getCorrectionToken()), options);
     } else if (request.getPrepareCorrection()) {
       return response
           .setCorrectionToken(writer.prepareCorrection(rows, options).toString())

@@ -584,6 +584,15 @@ public sealed interface AdminRequest<R> {
       implements Change, SourceWrite {}
 
   /**
+   * Like {@link RecordCorrection}, for rows that are about to be written. It adds no entry if the
+   * history has a recent one for the source generation, as from the correction's preparation.
+   *
+   * @param matchesAnyCaller whether that entry may be another caller's
+   */
+  record AuditCorrection(String source, int generation, long rowCount, boolean matchesAnyCaller)
+      implements Change, SourceWrite {}
+
+  /**
    * Removes every row whose key has one of these parts, and ignores replays of such rows.
    *
    * @param keys by entity name. The registry logs only their keyed hashes.

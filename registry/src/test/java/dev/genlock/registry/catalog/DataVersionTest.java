@@ -15,6 +15,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.AbandonDataChange;
+import dev.genlock.protocol.admin.AdminRequest.AuditCorrection;
 import dev.genlock.protocol.admin.AdminRequest.BeginReplace;
 import dev.genlock.protocol.admin.AdminRequest.GetHistory;
 import dev.genlock.protocol.admin.AdminRequest.RecordCorrection;
@@ -422,6 +423,26 @@ class DataVersionTest extends DataVersionFixture {
         .extracting(
             HistoryReply.Entry::caller, HistoryReply.Entry::action, HistoryReply.Entry::summary)
         .containsExactly(tuple("loader", "overwrite", "stats@1, 4 rows"));
+  }
+
+  @Test
+  void writtenCorrectionIsRecordedUnlessItsCallerHasARecentEntry() {
+    var audit = new AuditCorrection("stats", 1, 2, false);
+    call(new RecordCorrection("stats", 1, 3), LOADER);
+    call(audit, LOADER);
+    call(new AuditCorrection("stats", 1, 2, true), LOADER.withCaller("gateway"));
+    call(audit, LOADER.withCaller("other"));
+    advanceTime(MINUTE.multipliedBy(6));
+    call(audit, LOADER);
+    call(audit, LOADER);
+
+    assertThat(call(new GetHistory("stats", 0)).entries())
+        .filteredOn(entry -> entry.action().equals("overwrite"))
+        .extracting(HistoryReply.Entry::caller, HistoryReply.Entry::summary)
+        .containsExactly(
+            tuple("loader", "stats@1, 2 rows"),
+            tuple("other", "stats@1, 2 rows"),
+            tuple("loader", "stats@1, 3 rows"));
   }
 
   private void reportFailure() {

@@ -216,6 +216,33 @@ public final class ClientService {
       ClientRequest request,
       ClientRequest.Write write,
       Runnable onDone) {
+    if (write.kind() != ClientRequest.WriteKind.OVERWRITE) {
+      executeWrite(shard, client, request, write, onDone);
+      return;
+    }
+    Consumer<GenlockException> fail =
+        failure -> {
+          onDone.run();
+          client.sendFailure(request, failure);
+        };
+    CorrectionAudit audit;
+    try {
+      checkLease(shard.session);
+      checkRequest(shard.session, client, write);
+      audit = new CorrectionAudit(shard.session, client.principal, write.rows());
+    } catch (GenlockException e) {
+      fail.accept(e);
+      return;
+    }
+    audit.recordSources(() -> executeWrite(shard, client, request, write, onDone), fail);
+  }
+
+  private void executeWrite(
+      ShardService shard,
+      ClientConnection client,
+      ClientRequest request,
+      ClientRequest.Write write,
+      Runnable onDone) {
     onDone.run();
     try {
       checkLease(shard.session);

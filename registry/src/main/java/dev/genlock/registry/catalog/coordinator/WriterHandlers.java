@@ -1,18 +1,29 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeReply;
+import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.registry.catalog.coordinator.RequestHandler.Trait;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
+import dev.genlock.registry.catalog.machine.CommandContext;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.tables.CatalogTables;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of writer sessions, keyed writes and corrections. */
 final class WriterHandlers {
+  /** How long a correction's entry in the history stands for the rows that its caller writes. */
+  private static final Duration CORRECTION_ENTRY_LIFETIME = Duration.ofMinutes(5);
+
   private WriterHandlers() {}
 
   static List<RequestHandler<?>> createHandlers() {
@@ -48,8 +59,47 @@ final class WriterHandlers {
             .setExecution((request, command) -> command.recordWrite(request)),
         RequestHandler.forQuery(AdminRequest.GetRecordedWrite.class, WriterHandlers::findWrite),
         RequestHandler.forChange(AdminRequest.RecordCorrection.class)
-            .setEdit(
-                (request, command) -> SourceManager.recordCorrection(command.editor, request)));
+            .setEdit((request, command) -> SourceManager.recordCorrection(command.editor, request)),
+        RequestHandler.forChange(
+                AdminRequest.AuditCorrection.class, Trait.IDEMPOTENT, Trait.ON_WRITE_PATH)
+            .setPreparation(WriterHandlers::prepareAudit)
+            .setEdit(WriterHandlers::auditCorrection));
+  }
+
+  /** A correction that follows its preparation needs no command. */
+  private static CompletableFuture<byte[]> prepareAudit(
+      AdminRequest.AuditCorrection request, RequestContext context) {
+    CatalogEditor editor = context.leader.createEditor();
+    return hasRecentEntry(request, context.options, editor, context.leader.host.getCatalogTables())
+        ? CompletableFuture.completedFuture(
+            AdminCodec.encodeReply(new EpochReply(editor.getEpoch())))
+        : context.commit();
+  }
+
+  /** The primaries of all shards report one correction at once, and the first adds the entry. */
+  private static void auditCorrection(
+      AdminRequest.AuditCorrection request, CommandContext command) {
+    if (!hasRecentEntry(
+        request, command.options, command.editor, command.host.getCatalogTables())) {
+      SourceManager.recordCorrection(
+          command.editor,
+          new AdminRequest.RecordCorrection(
+              request.source(), request.generation(), request.rowCount()));
+    }
+  }
+
+  private static boolean hasRecentEntry(
+      AdminRequest.AuditCorrection request,
+      AdminOptions options,
+      CatalogEditor editor,
+      CatalogTables tables) {
+    return tables
+        .auditLog()
+        .streamRecentEntries(
+            SourceManager.CORRECTION_ACTION,
+            new GenerationName(request.source(), request.generation()).toString(),
+            Timestamps.toInstant(editor.nowMicros).minus(CORRECTION_ENTRY_LIFETIME))
+        .anyMatch(entry -> request.matchesAnyCaller() || entry.caller().equals(options.caller()));
   }
 
   /** Commits a request that may end another process's session of {@code writer}; null is any. */

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns the progress of source generations: the reports of shards, and loads. */
 public final class SourceManager {
+  /** The action of a correction's entry in the history. */
+  public static final String CORRECTION_ACTION = "overwrite";
+
   private static final long MAX_LOAD_SIZE = 1L << 50;
 
   private SourceManager() {}
@@ -341,7 +344,7 @@ public final class SourceManager {
     checkSize("row_count", request.rowCount());
     editor.image.requireNewEpoch();
     editor.recordChange(
-        "overwrite", "%s, %d rows".formatted(name, request.rowCount()), List.of(name));
+        CORRECTION_ACTION, "%s, %d rows".formatted(name, request.rowCount()), List.of(name));
   }
 
   public static void checkSize(String field, long value) {

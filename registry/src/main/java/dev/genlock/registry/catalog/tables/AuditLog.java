@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -90,6 +91,14 @@ public record AuditLog(
         .takeWhile(entry -> entry.time().isAfter(time) || entry.epoch() > epoch)
         .filter(entry -> LIVENESS_ACTIONS.contains(entry.action()))
         .toList();
+  }
+
+  /** Returns the entries of {@code action} for {@code subject} that follow {@code time}. */
+  public Stream<HistoryReply.Entry> streamRecentEntries(
+      String action, String subject, Instant time) {
+    return entries.descendingMap().values().stream()
+        .takeWhile(entry -> entry.time().isAfter(time))
+        .filter(entry -> entry.action().equals(action) && entry.subjects().contains(subject));
   }
 
   public List<HistoryReply.Entry> getEntries() {
