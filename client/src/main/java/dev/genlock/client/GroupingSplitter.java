@@ -51,6 +51,7 @@ final class GroupingSplitter {
     EventFanOut fanOut =
         idleFanOut != null ? idleFanOut : new EventFanOut(groupings.get(0).definition());
     List<RowBlockWriter> copies = fanOut.splitRows(block, omittedCopies);
+    RetractionOrderCheck.checkRetractions(block, omittedCopies, fanOut, collisions);
     idleFanOuts.add(fanOut);
     List<WritePart> parts = new ArrayList<>();
     for (int index = 0; index < copies.size(); index++) {

@@ -111,6 +111,21 @@ class EventCollisionTest extends EventClusterFixture {
     assertThat(readSum()).isEqualTo(25.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void retractionThatFollowsTheMovedEventIsRefusedWhole(int delaySeconds) {
+    writeRows(List.of(first.toRow()));
+    runForMillis(2000);
+    List<Map<String, Object>> rows = List.of(second.toRow(), first.toRetraction());
+    rows.get(0).put("_created_time", getNow());
+    rows.get(1).put("_created_time", getNow().plusSeconds(delaySeconds));
+
+    assertThatThrownBy(() -> awaitResult(sales.writeAsync(rows)))
+        .hasMessageContaining("retract the other event first");
+
+    assertThat(readSum()).isEqualTo(10.0);
+  }
+
   @Test
   void collisionBesideTheRetractionOfAnotherEventIsRefused() {
     writeRows(List.of(first.toRow()));
