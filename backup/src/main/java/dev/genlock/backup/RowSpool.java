@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.DerivedColumns;
@@ -80,6 +81,10 @@ final class RowSpool implements AutoCloseable {
         addVersion(shard, sourceId, table.getStagedVersionId());
       }
       SourceGeneration source = sources.get(sourceId);
+      DataVersion staged = source == null ? null : source.findStagedVersion();
+      if (source != null && staged != null && staged.tableId() == table.getVersionId()) {
+        selectStagedVersions(Names.removeGroupingSuffix(source.definition().name()));
+      }
       if (source != null && (isIncomplete || recoveryEpoch > 0)) {
         versionIdsBySourceId.merge(sourceId, source.getServedVersion().tableId(), Math::max);
         if (source.isUntrackedVersion(table.getVersionId())) {
@@ -91,6 +96,17 @@ final class RowSpool implements AutoCloseable {
             .filter(version -> version.tableId() > table.getVersionId())
             .filter(version -> isIncomplete || version.mayPrecedeRecovery(recoveryEpoch))
             .forEach(version -> addMissedVersion(shard, source, table, version));
+      }
+    }
+  }
+
+  /** One data change stages a version in all groupings and fed generations of a source. */
+  private void selectStagedVersions(String sourceName) {
+    for (SourceGeneration source : sources.values()) {
+      DataVersion staged = source.findStagedVersion();
+      if (staged != null
+          && Names.removeGroupingSuffix(source.definition().name()).equals(sourceName)) {
+        versionIdsBySourceId.merge(source.id(), staged.tableId(), Math::max);
       }
     }
   }
@@ -128,8 +144,8 @@ final class RowSpool implements AutoCloseable {
   }
 
   /**
-   * Returns the newest data version that any shard serves or that all have missed, by source id.
-   * Table ids only grow.
+   * Returns, by source id, the newest data version whose switch has begun in any shard, grouping or
+   * generation, or that all shards have missed. Table ids only grow.
    */
   Map<Integer, Integer> getVersionIds() {
     return versionIdsBySourceId;

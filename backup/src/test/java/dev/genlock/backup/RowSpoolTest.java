@@ -110,19 +110,8 @@ class RowSpoolTest {
   @Test
   void untrackedVersionIsOmittedAndNamed() throws IOException {
     DataVersion newest = new DataVersion(2, 3, 30, DataVersion.State.SERVED, 0, 0);
-    SourceDefinition definition =
-        new SourceDefinition(
-            "orders",
-            List.of(),
-            "time",
-            null,
-            List.of(ColumnDefinition.of("text", ValueType.STRING)),
-            InitialLoad.NONE,
-            null,
-            null,
-            null);
     SourceGeneration source =
-        new SourceGeneration(SOURCE_ID, 1, "", definition, 1, List.of(), Map.of())
+        new SourceGeneration(SOURCE_ID, 1, "", createDefinition("orders"), 1, List.of(), Map.of())
             .withDataVersions(List.of(newest))
             .withUntrackedVersion(OLDER.tableId());
     try (RowSpool spool =
@@ -153,10 +142,49 @@ class RowSpoolTest {
     }
   }
 
+  @Test
+  void generationsOfOneSourceSwitchTogether() throws IOException {
+    DataVersion switching = new DataVersion(2, 3, 30, DataVersion.State.SWITCHING, 9, 0);
+    Map<Integer, SourceGeneration> sources =
+        Map.of(
+            SOURCE_ID,
+            createSwitchingSource(SOURCE_ID, "orders", 3),
+            20,
+            createSwitchingSource(20, "orders", 21),
+            30,
+            createSwitchingSource(30, "visits", 31));
+    try (RowSpool spool = new RowSpool(directory, sources, List.of(), Map.of())) {
+      spool.addShard(createShard(1, switching, 5));
+
+      assertThat(spool.getVersionIds()).isEqualTo(Map.of(SOURCE_ID, 3, 20, 21));
+    }
+  }
+
+  private static SourceGeneration createSwitchingSource(int id, String name, int tableId) {
+    return new SourceGeneration(id, 1, "", createDefinition(name), 1, List.of(), Map.of())
+        .withDataVersions(
+            List.of(
+                DataVersion.createInitial(id),
+                new DataVersion(2, tableId, 30, DataVersion.State.SWITCHING, 9, 0)));
+  }
+
+  private static SourceDefinition createDefinition(String name) {
+    return new SourceDefinition(
+        name,
+        List.of(),
+        "time",
+        null,
+        List.of(ColumnDefinition.of("text", ValueType.STRING)),
+        InitialLoad.NONE,
+        null,
+        null,
+        null);
+  }
+
   private static Map<Integer, SourceGeneration> createSources(DataVersion newest) {
     return Map.of(
         SOURCE_ID,
-        new SourceGeneration(SOURCE_ID, 1, "", null, 1, List.of(), Map.of())
+        new SourceGeneration(SOURCE_ID, 1, "", createDefinition("orders"), 1, List.of(), Map.of())
             .withDataVersions(
                 List.of(
                     newest.state().isStaged()
