@@ -8,6 +8,6 @@
 
 **Fix.** None is possible. No file of 0.2.0 has the key, and the stored row does not name its request, so the repeat is identical to a new write. The upgrade's steps say not to retry earlier writes.
 
-**Test.** None can tell the two apart.
+**Test.** `UpgradeEndToEndTest.repeatOfAKeyedWriteKeepsALaterWrite` is expected to fail.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 package dev.genlock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.genlock.cli.command.GatewayClient;
 import dev.genlock.client.GenlockClient;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -91,6 +93,21 @@ class UpgradeEndToEndTest {
       // A node that cannot read its disk moves it aside, and is rebuilt without an error.
       assertThat(Directories.listTree(release.directory()))
           .noneMatch(path -> path.getFileName().toString().startsWith("quarantine-"));
+    }
+  }
+
+  /** The archive holds what it would hold if the repeated write had preceded the recorded one. */
+  @Test
+  @ExpectedToFail(
+      value = "repeat-across-upgrade-undoes-write",
+      withExceptions = AssertionError.class)
+  void repeatOfAKeyedWriteKeepsALaterWrite() {
+    assumeTrue(version.equals("0.2.0"), "only release 0.2.0 took keys without saving them");
+    try (TestCluster cluster = release.createCluster()) {
+      cluster.getProcesses().startMissingNodes();
+      cluster.waitUntilReplicated();
+
+      new UpgradedWritesCheck(release, cluster).assertRepeatKeepsTheRecordedPush();
     }
   }
 

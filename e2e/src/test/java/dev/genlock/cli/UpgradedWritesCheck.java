@@ -52,6 +52,14 @@ record UpgradedWritesCheck(RecordedRelease release, TestCluster cluster) {
         .containsExactlyElementsOf(release.readJson("reply-price@1.json").required("vectors"));
   }
 
+  /** The recorded push gave key 11 the amount 3 at the same event time. */
+  void assertRepeatKeepsTheRecordedPush() {
+    cluster.runForJson(
+        "push", "price_stats@1", "--idempotency-key=earlier", formatRow(11, "2023-06-01", 9));
+
+    assertThat(readAmounts("price@1", 11)).containsExactly("3");
+  }
+
   void assertCorrectedRowsCanBeReplaced() {
     cluster.runForJson("push", "price_stats@1", formatRow(21, "2023-08-01", 6));
     cluster.runForJson(
