@@ -13,4 +13,4 @@ A whole event without a schema does show `replace.null.with.default=true`, but n
 
 **Test.** `ChangeStreamTest.hexadecimalBytesWithoutASchemaStopTheNode` and `shortBytesThatLookHexadecimalPassOnceAnEventHasShownBase64`. `decimalInBase64WithoutASchemaIsNotServedAsText` is expected to fail.
 
-**Cost.** A stream without schemas stops if its first bytes look hexadecimal. `--skip-offset` passes that record.
+**Cost.** A stream without schemas stops if its first bytes look hexadecimal. `--accept-base64-bytes` passes that record.

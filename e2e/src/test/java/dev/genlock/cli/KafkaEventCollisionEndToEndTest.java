@@ -52,7 +52,7 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
         "apply", Files.writeString(directory.resolve("events.yaml"), definitions), "--wait");
     createTopic(2, Map.of());
     completeSince = now.minus(Duration.ofDays(1));
-    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false);
+    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false, false);
     zones = client.openViewReader(topic, 2);
   }
 

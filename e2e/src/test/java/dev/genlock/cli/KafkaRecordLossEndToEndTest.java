@@ -218,6 +218,7 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
             false,
             false,
             false,
+            false,
             false);
     startIngester(null);
 

@@ -169,6 +169,12 @@ final class IngestOptions {
           "Ingest: trust a change event's value that equals its column's default. That is safe under replace.null.with.default=false.")
   private boolean acceptsColumnDefaults;
 
+  @Option(
+      names = "--accept-base64-bytes",
+      description =
+          "Ingest: read a change event's bytes as Base64 even if they look hexadecimal. That is safe unless binary.handling.mode=hex.")
+  private boolean acceptsBase64Bytes;
+
   IngestSettings createSettings(String sourceName, String topicName, RecordFormat format) {
     Properties properties = new Properties();
     if (propertiesFile != null) {
@@ -210,7 +216,8 @@ final class IngestOptions {
             acceptsEmptyValues,
             acceptsRetractionsByTimestamp,
             acceptsDeletesOlderThanRow,
-            acceptsColumnDefaults));
+            acceptsColumnDefaults,
+            acceptsBase64Bytes));
   }
 
   private static @Nullable Instant parseTime(String option, @Nullable String text) {

@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
  *     whose event time is after its timestamp
  * @param acceptsColumnDefaults whether a change event's value that equals its column's default is
  *     the table's value, and not Kafka Connect's substitute for a null
+ * @param acceptsBase64Bytes whether a change event's bytes are in Base64 even if they look
+ *     hexadecimal
  */
 public record StopOverrides(
     Set<RecordId> skippedRecords,
@@ -30,9 +32,10 @@ public record StopOverrides(
     boolean acceptsEmptyValues,
     boolean acceptsRetractionsByTimestamp,
     boolean acceptsDeletesOlderThanRow,
-    boolean acceptsColumnDefaults) {
+    boolean acceptsColumnDefaults,
+    boolean acceptsBase64Bytes) {
   public static final StopOverrides NONE =
-      new StopOverrides(Set.of(), false, false, false, false, false, false, false);
+      new StopOverrides(Set.of(), false, false, false, false, false, false, false, false);
 
   /** One record of the topic. */
   public record RecordId(int partition, long offset) {

@@ -105,10 +105,8 @@ final class SubstitutionCheck {
             .withContext("field " + name);
       } else if (column.type() == ValueType.BYTES && mayBeHexadecimal(schema, value)) {
         throw invalidArgument(
-                "the bytes may be hexadecimal or in Base64. Set the connector's binary.handling.mode=bytes"
-                    + (schema == null
-                        ? ", and value.converter.schemas.enable=true. Then skip this record, and update its row in the database so that it is sent again"
-                        : ""))
+                "the bytes may be hexadecimal or in Base64. If the connector has"
+                    + " binary.handling.mode=hex, set it to bytes. Otherwise pass --accept-base64-bytes")
             .withContext("field " + name);
       }
       checkDefault(name, schema, value);
@@ -200,7 +198,8 @@ final class SubstitutionCheck {
 
   /** Without a schema, the default mode sends text too, and a short one may look hexadecimal. */
   private boolean mayBeHexadecimal(@Nullable ColumnSchema schema, @Nullable Object value) {
-    return value instanceof String text
+    return !settings.overrides().acceptsBase64Bytes()
+        && value instanceof String text
         && HEXADECIMAL.matcher(text).matches()
         && (schema != null
             ? schema.isText()

@@ -17,6 +17,7 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.Envelope;
 import dev.genlock.ingest.format.RecordFormat;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,7 @@ class ChangeStreamTest {
   private String timestampField = "time";
   private boolean acceptsEmptyValues;
   private boolean acceptsColumnDefaults;
+  private boolean acceptsBase64Bytes;
 
   @ParameterizedTest
   @ValueSource(
@@ -301,15 +303,14 @@ class ChangeStreamTest {
   }
 
   @Test
-  @ExpectedToFail("valid-base64-stops-change-stream")
-  void shortBase64ThatLooksHexadecimalPassesAsTheFirstValue() {
+  void base64ThatLooksHexadecimalIsServedWithThePrintedOption() {
     valueType = ValueType.BYTES;
+    String value = "{" + ROW_FIELDS + "'abcd'}";
+    assertStops(KEY, value, "--accept-base64-bytes");
 
-    assertThat(
-            createDecoder()
-                .decodeRecord(createRecord(KEY, "{" + ROW_FIELDS + "'abcd'}"))
-                .isDelete())
-        .isFalse();
+    acceptsBase64Bytes = true;
+
+    assertThat(getValue(decodeRecord(KEY, value))).isEqualTo(Base64.getDecoder().decode("abcd"));
   }
 
   @Test
@@ -464,7 +465,8 @@ class ChangeStreamTest {
                 acceptsEmptyValues,
                 false,
                 false,
-                acceptsColumnDefaults));
+                acceptsColumnDefaults,
+                acceptsBase64Bytes));
     return new RecordDecoder(
         new SourceGeneration(5, 1, "", createSource(), 1, List.of(), Map.of()), settings, null);
   }

@@ -140,7 +140,7 @@ class IngestModelTest {
       // Rows of a compacted topic are never late, so no stop is expected there.
       overrides =
           new StopOverrides(
-              Set.of(), false, !isCompacted, false, false, false, !isCompacted, false);
+              Set.of(), false, !isCompacted, false, false, false, !isCompacted, false, false);
     }
 
     void runSteps() {

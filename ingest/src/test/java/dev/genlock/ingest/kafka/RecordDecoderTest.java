@@ -208,7 +208,7 @@ class RecordDecoderTest {
 
   @Test
   void movedEventWithALaterTimestampSupersedesAnAcceptedRetraction() {
-    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false);
+    overrides = new StopOverrides(Set.of(), false, false, false, false, true, false, false, false);
 
     assertThat(computeZonePosition(TieOrder.TIMESTAMP, "b", false, 1, 0, 6))
         .isGreaterThan(computeZonePosition(TieOrder.TIMESTAMP, "a", true, 0, 9, 5));

@@ -435,7 +435,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 1", TIMESTAMP_LINE, "--ignore-created-time");
     generation.setTieOrder(TieOrder.TIMESTAMP);
-    overrides = new StopOverrides(Set.of(), true, false, false, false, false, false, false);
+    overrides = new StopOverrides(Set.of(), true, false, false, false, false, false, false, false);
     topic.append(0, MILLIS, "b", addCreatedTime(formatRow("b", MICROS, 2), MICROS));
     runNode();
 
@@ -455,7 +455,7 @@ class RecordOrderTest extends IngestFixture {
     long stopMicros = nowMicros;
     overrides =
         new StopOverrides(
-            Set.of(RecordId.parse("0:2")), false, false, false, false, false, false, false);
+            Set.of(RecordId.parse("0:2")), false, false, false, false, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
@@ -476,7 +476,7 @@ class RecordOrderTest extends IngestFixture {
 
     assertStops("offset 2", "offset 1", "--envelope debezium", "--accept-rows-older-than-delete");
     assertThat(getCheckpoint().positions().values()).allMatch(position -> position <= 2);
-    overrides = new StopOverrides(Set.of(), false, true, false, false, false, false, false);
+    overrides = new StopOverrides(Set.of(), false, true, false, false, false, false, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isNull();
@@ -507,7 +507,7 @@ class RecordOrderTest extends IngestFixture {
     sendDelete("a", MILLIS + 100);
 
     assertStops("offset 1", "row at offset 0", "--accept-deletes-older-than-row");
-    overrides = new StopOverrides(Set.of(), false, false, false, false, false, true, false);
+    overrides = new StopOverrides(Set.of(), false, false, false, false, false, true, false, false);
     runNode();
 
     assertThat(generation.readValue("a")).isEqualTo(1);
@@ -669,7 +669,7 @@ class RecordOrderTest extends IngestFixture {
     assertThat(generation.readValue("a")).isEqualTo(-1);
 
     startTime = null;
-    overrides = new StopOverrides(Set.of(), false, false, true, false, false, false, false);
+    overrides = new StopOverrides(Set.of(), false, false, true, false, false, false, false, false);
     runNode("replay");
     assertThat(generation.readValue("a")).isNull();
   }
