@@ -9,22 +9,28 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Events of two restaurants have one time and id in the same zone. Record timestamps order them,
- * and each restaurant has its own partition. Under {@code tie_order: offset}, records have no key.
+ * and each restaurant has its own partition unless {@code onlyPartition} is set. Under {@code
+ * tie_order: offset}, records have no key.
  */
 class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   private static final int MARKER_ID = 100;
 
   private FeatureReader zones;
   private boolean hasRecordKeys;
+  private @Nullable Integer onlyPartition;
   private Instant eventTime;
   private int recordCount;
   private int markerCount;
@@ -76,6 +82,41 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
     sendEvent(1, 11, 8, 25);
     readAllRecords("kafka");
     assertTotal(35);
+  }
+
+  @Test
+  void collisionUnderOffsetOrderWaitsForItsRepair() throws Exception {
+    createEventSource("offset", "2h");
+    hasRecordKeys = true;
+    onlyPartition = 0;
+    sendEvent(0, 0, 7, 10);
+    readAllRecords("kafka");
+    sendEvent(1, 0, 7, 25);
+    assertLastRecordStaysUnsaved(10);
+
+    sendRetraction(1, 0, 7);
+    sendEvent(0, 0, 7, 10);
+    sendEvent(1, 0, 8, 25);
+    readAllRecords("kafka");
+    readAllRecords("replay");
+    assertTotal(35);
+  }
+
+  /** The retraction of the second event removes the first one from the zone too. */
+  @Test
+  void noCheckpointPassesAnUnchangedRepeatThatLosesToAnotherEventsRetraction() throws Exception {
+    createEventSource();
+    sendEvent(0, 0, 7, 10);
+    readAllRecords("kafka");
+    sendEvent(1, 5, 7, 25);
+    sendRetraction(1, 10, 7);
+    readAllRecords("kafka");
+    sendEvent(0, 0, 7, 10);
+    assertLastRecordStaysUnsaved(0);
+
+    sendEvent(0, 11, 7, 10);
+    readAllRecords("kafka");
+    assertTotal(10);
   }
 
   @ParameterizedTest
@@ -177,22 +218,26 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
                 .isEqualTo(expectedTotal + 1000L * markerCount));
   }
 
-  private void sendEvent(int partition, int millis, int id, int amount) throws Exception {
-    sendFields(partition, millis, id, "\"amount\": " + amount);
+  private void sendEvent(int restaurant, int millis, int id, int amount) throws Exception {
+    sendFields(restaurant, millis, id, "\"amount\": " + amount);
   }
 
-  private void sendRetraction(int partition, int millis, int id) throws Exception {
-    sendFields(partition, millis, id, "\"_delete\": true");
+  private void sendRetraction(int restaurant, int millis, int id) throws Exception {
+    sendFields(restaurant, millis, id, "\"_delete\": true");
   }
 
-  private void sendFields(int partition, int millis, int id, String fields) throws Exception {
+  private void sendFields(int restaurant, int millis, int id, String fields) throws Exception {
+    startSend(restaurant, millis, id, fields).get();
+  }
+
+  private Future<?> startSend(int restaurant, int millis, int id, String fields) {
     String value =
         "{\"restaurant_id\": %d, \"zone_id\": 1, \"event_time\": \"%s\", \"id\": %d, %s}"
-            .formatted(partition, eventTime, id, fields);
-    String key = hasRecordKeys ? Integer.toString(partition) : null;
-    producer
-        .send(new ProducerRecord<>(topic, partition, now.toEpochMilli() + millis, key, value))
-        .get();
+            .formatted(restaurant, eventTime, id, fields);
+    String key = hasRecordKeys ? Integer.toString(restaurant) : null;
+    int partition = Objects.requireNonNullElse(onlyPartition, restaurant);
     recordCount++;
+    return producer.send(
+        new ProducerRecord<>(topic, partition, now.toEpochMilli() + millis, key, value));
   }
 }

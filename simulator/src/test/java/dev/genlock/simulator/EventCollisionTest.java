@@ -2,6 +2,7 @@ package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.core.row.Timestamps;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two customers have an event with one time and id in the same shop. */
 class EventCollisionTest extends EventClusterFixture {
@@ -38,6 +40,19 @@ class EventCollisionTest extends EventClusterFixture {
 
     assertThatThrownBy(() -> awaitResult(sales.writeAsync(List.of(second.toRow()))))
         .hasMessageContainingAll("sale_id", "another customer", "unique in the source");
+
+    assertThat(readSum()).isEqualTo(10.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "collision-remedy-drops-other-event",
+      withExceptions = AssertionError.class)
+  void retractionOfARefusedEventKeepsTheOtherOne() {
+    writeRows(List.of(first.toRow()));
+    var _ = catchThrowable(() -> awaitResult(sales.writeAsync(List.of(second.toRow()))));
+
+    writeRows(List.of(second.toRetraction()));
 
     assertThat(readSum()).isEqualTo(10.0);
   }

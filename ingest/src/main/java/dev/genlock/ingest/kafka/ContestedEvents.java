@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The records of events that the first grouping serves, but a later one could not save, because it
- * holds another event or a tied retraction under their time and id. An unread record of another
+ * holds another event or a retraction under their time and id. An unread record of another
  * partition usually resolves that, as when an event has moved. So they are written again until they
  * are saved or superseded, and no checkpoint passes them. Not thread-safe.
  */
@@ -20,9 +20,9 @@ final class ContestedEvents {
   private static final Logger LOG = LoggerFactory.getLogger(ContestedEvents.class);
   private static final int MAX_RECORD_COUNT = 100_000;
   private static final String PROBLEM =
-      "a grouping after the first holds the event of another key, or a retraction with this"
-          + " record's timestamp, under the same time and %s. If the event has moved, send the"
-          + " retraction of the old one, and then the new one again with a later timestamp."
+      "a grouping after the first holds the event of another key, or a retraction that is not"
+          + " older than this record, under the same time and %s. If the event has moved, send the"
+          + " retraction of the old one, and then the new one again with a later timestamp or _created_time."
           + " Otherwise retract this event, then send the other one again with a later timestamp or"
           + " _created_time than that retraction, and give this one an id that is unique in the"
           + " source.";

@@ -212,9 +212,10 @@ public final class DataVersionRouter {
 
   /**
    * Returns the result of {@code row} if the order alone must not decide between it and {@code
-   * storedRow}, or else null. Of two different events, only the writer can judge an earlier row or
-   * a record that meets a loaded row, which may be the replay of an event that has moved since.
-   * Under a time as the tie order, a moved event may also precede its retraction.
+   * storedRow}, or else null. Of two different events, only the writer can judge an earlier row,
+   * which may be the replay of an event that has moved since, and a record of a stream, whose
+   * retraction may still come. A record that loses to a retraction may have lost to another
+   * event's. A later push is refused, because clients of 0.4.0 ignore a contested row.
    */
   private @Nullable Result findObjection(IndexedSource source, boolean isChecked) {
     if (!isChecked && !source.collisions().isPossible()) {
@@ -229,18 +230,18 @@ public final class DataVersionRouter {
     } else if (source
         .collisions()
         .areDifferentEvents(row.bytes, row.offset, storedRow.bytes, storedRow.offset)) {
-      if (wins
-          && position.tieValue() == 0
-          && position.hasStreamOrigin() == stored.hasStreamOrigin()) {
+      if (wins && !position.hasStreamOrigin() && !stored.hasStreamOrigin()) {
         return Result.COLLIDED;
       }
       isContested = true;
+    } else if (!wins && position.hasStreamOrigin() && !position.isTombstone()) {
+      isContested = stored.isTombstone();
     } else {
       int tag = StreamOrigin.getWholeTag(row.bytes, row.offset);
       int storedTag = StreamOrigin.getWholeTag(storedRow.bytes, storedRow.offset);
       isContested =
           ContestedRows.isRetractionTie(position, stored)
-              && (!wins || PartitionTags.mayDifferInPartition(tag, storedTag));
+              && PartitionTags.mayDifferInPartition(tag, storedTag);
     }
     if (!isContested) {
       return null;
