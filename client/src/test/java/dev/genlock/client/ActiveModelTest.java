@@ -61,6 +61,20 @@ class ActiveModelTest extends ClientFixture {
     awaitFailure(pollOnLoop(reader), ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void readAfterAnOwnChangeNeedsNoLookupOnceAPingHasConfirmedItsRoute() {
+    FeatureReader reader = openReader();
+    readVector(reader);
+    cluster.epoch++;
+    cluster.nodes.values().forEach(FakeNode::publishWithoutRoutes);
+    client.requireEpoch(cluster.epoch);
+    loop.runForMillis(3000);
+    findMetadataNode().silent = true;
+
+    assertThat(readVector(reader).getValue(0)).isEqualTo(1.0);
+    assertThat(cluster.listRequests(ClientRequest.ResolveRoutes.class)).hasSize(1);
+  }
+
   private void rollBack() {
     cluster.activeManifestId = restoredId;
     cluster.epoch++;

@@ -132,6 +132,16 @@ final class FakeNode {
     }
   }
 
+  /** Publishes an epoch that has changed no route. */
+  void publishWithoutRoutes() {
+    for (FakeConnection connection : connections) {
+      if (connection.updateEpoch > 0) {
+        connection.reply(0, cluster.createUpdate(connection.updateEpoch, List.of()));
+        connection.updateEpoch = cluster.epoch;
+      }
+    }
+  }
+
   private long getClusterTimeMicros() {
     return cluster.loop.getTrueTimeMicros() + cluster.clockErrorMicros;
   }

@@ -96,7 +96,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     long nowNanos = loop.getNanoTime();
     call.startNanos = nowNanos;
     call.deadlineNanos = nowNanos + timeoutNanos;
-    call.minimumEpoch = context.getRequiredEpoch();
+    call.minimumEpoch = call.binding.route.computeMinimumEpoch(loop, context.getRequiredEpoch());
     if (loop.isCurrentThread()) {
       startIfAdmitted(call, nowNanos);
       return;

@@ -71,6 +71,16 @@ public final class RouteEntry {
         : null;
   }
 
+  /**
+   * Returns the least epoch of a state that has every change up to {@code requiredEpoch}. That is
+   * the present state's, if a node has confirmed it since. Thread-safe.
+   */
+  public long computeMinimumEpoch(EventLoop loop, long requiredEpoch) {
+    RouteState current =
+        fixed || state.epoch() >= requiredEpoch ? null : findCurrentState(loop, requiredEpoch);
+    return current == null ? requiredEpoch : current.epoch();
+  }
+
   /** Records that nodes answered a read of the route under a lease on {@code epoch}. */
   public void recordRead(long epoch, long leaseEndNanos) {
     readEpoch = epoch;
