@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSourceTest extends DataVersionFixture {
   private static final String DEFINITIONS =
@@ -522,6 +523,39 @@ class EventSourceTest extends DataVersionFixture {
 
     assertCompleteSince(getNow().plus(MINUTE.multipliedBy(5)));
     call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "replayed"));
+    assertCompleteSince(since);
+  }
+
+  @Test
+  void snapshotEndsALossOnlyFromTheTimeOfItsNewestEvent() {
+    assertSnapshotMustReachALostEvent(/* isReported= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "snapshot-hides-lost-future-event", withExceptions = AssertionError.class)
+  void snapshotMustReachALostEventThatNoShardHasReported() {
+    assertSnapshotMustReachALostEvent(/* isReported= */ false);
+  }
+
+  private void assertSnapshotMustReachALostEvent(boolean isReported) {
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow());
+    Instant eventTime = getNow().plus(MINUTE.multipliedBy(4));
+    if (isReported) {
+      push(1, eventTime);
+      advanceTime(SECOND.multipliedBy(3));
+    }
+    int keyspaceId = getZoneGrouping(1).keyspaceId();
+    call(
+        new AdminRequest.RecoverShard(
+            host.getImage().keyspaces().get(keyspaceId).shardIds().getFirst()));
+    advanceTime(SECOND);
+
+    replaceEvents(since);
+    assertThat(getWatermark().completeSinceMicros()).isGreaterThan(Timestamps.toMicros(eventTime));
+
+    advanceTime(MINUTE.multipliedBy(4));
+    replaceEvents(since);
     assertCompleteSince(since);
   }
 

@@ -118,10 +118,16 @@ public final class ProgressEditor {
     addLoss(new Gap(untilMicros, untilMicros, cause));
   }
 
-  /** Records a loss that no present snapshot or declaration covers, whatever its date. */
+  /**
+   * Records a loss that no present snapshot or declaration covers, whatever its date. It lasts
+   * until the newest event, because no earlier snapshot can hold that.
+   */
   public void recordNewLoss(Gap gap) {
-    addLoss(
-        new Gap(gap.startMicros(), Math.max(gap.endMicros(), getStatedMicros() + 1), gap.reason()));
+    long endMicros = Math.max(gap.endMicros(), getStatedMicros() + 1);
+    if (source.definition().isEventSource()) {
+      endMicros = Math.max(endMicros, baseline.newestEventMicros());
+    }
+    addLoss(new Gap(gap.startMicros(), endMicros, gap.reason()));
   }
 
   /**
