@@ -5,7 +5,9 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.table.KeyPrefetcher;
 import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class LargeKey extends StampedLock {
 
   /** Is replaced, never changed. */
   volatile KeySummary[] summaries = NO_SUMMARIES;
+
+  /** Null until a summary is denied. Only the shard loop uses it. */
+  private @Nullable Map<ViewTransform, SummaryDenial> denialsByView;
 
   /** Of the sealed chunks. Includes retractions. */
   long eventCount;
@@ -135,6 +140,26 @@ final class LargeKey extends StampedLock {
 
   private ChunkIndex.@Nullable Entry findChunk(EventIdentity identity) {
     return owner.chunkIndex.findChunk(owner.chunks, rootId, identity);
+  }
+
+  SummaryDenial getDenial(ViewTransform view) {
+    return denialsByView == null
+        ? SummaryDenial.NONE
+        : denialsByView.getOrDefault(view, SummaryDenial.NONE);
+  }
+
+  void putDenial(ViewTransform view, SummaryDenial denial) {
+    if (denialsByView == null) {
+      denialsByView = new HashMap<>(2);
+    }
+    denialsByView.put(view, denial);
+  }
+
+  void removeDenial(ViewTransform view) {
+    if (denialsByView != null) {
+      denialsByView.remove(view);
+      denialsByView = denialsByView.isEmpty() ? null : denialsByView;
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A node compiles each view once.

@@ -21,9 +21,6 @@ public final class SummaryMaintainer {
 
   private static final int MAX_EVICTION_COUNT_PER_TICK = 4096;
 
-  /** No summary may take the total beyond this multiple of the limit. */
-  private static final double HARD_LIMIT_FACTOR = 1.5;
-
   /** A read takes its time before it reads a summary, and from a slightly different lease. */
   private static final long READ_TIME_MARGIN_MICROS = 2_000_000;
 
@@ -42,7 +39,7 @@ public final class SummaryMaintainer {
   public SummaryMaintainer(Executor sliceExecutor, long limitBytes) {
     this.sliceExecutor = sliceExecutor;
     this.limitBytes = limitBytes;
-    budget = new SummaryBudget((long) (HARD_LIMIT_FACTOR * (double) limitBytes));
+    budget = new SummaryBudget(limitBytes);
   }
 
   /**

@@ -103,6 +103,9 @@ final class TableSummaries {
           .filter(summary -> !writers.containsKey(summary.view))
           .toList()
           .forEach(this::removeSummary);
+      oldWriters.keySet().stream()
+          .filter(view -> !writers.containsKey(view))
+          .forEach(view -> keys.getResidentKeys().forEach(key -> key.removeDenial(view)));
       for (ViewTransform view : writers.keySet()) {
         if (!oldWriters.containsKey(view)) {
           keys.getResidentKeys().stream()
@@ -235,7 +238,7 @@ final class TableSummaries {
 
   /**
    * Visits up to {@code maxCount} summaries, and removes those that no read has used since their
-   * last visit, until it has freed {@code excessBytes}.
+   * last visit that could have removed them, until it has freed {@code excessBytes}.
    *
    * @param evictsLargestKeys whether keys that are summarized before any read may lose theirs
    */
@@ -245,7 +248,9 @@ final class TableSummaries {
         count > 0 && byteCount > targetBytes;
         count--) {
       KeySummary summary = summaries.getFirst();
-      if (summary.wasRead || (!evictsLargestKeys && summary.key.eventCount >= EAGER_EVENT_COUNT)) {
+      if (!evictsLargestKeys && summary.key.eventCount >= EAGER_EVENT_COUNT) {
+        summaries.addLast(summary);
+      } else if (summary.wasRead) {
         summary.wasRead = false;
         summaries.addLast(summary);
       } else {
@@ -255,6 +260,9 @@ final class TableSummaries {
   }
 
   private void startSummary(LargeKey key, ViewTransform view) {
+    if (!key.getDenial(view).allowsBuild(minReadMicros)) {
+      return;
+    }
     SummaryWriter writer = writers.get(view);
     if (writer != null && !writer.canOmitEvents()) {
       sealHead.accept(key);
@@ -327,7 +335,22 @@ final class TableSummaries {
     byteCount += newByteCount - summary.byteCount;
     summary.byteCount = newByteCount;
     if (!isAllowed) {
-      removeSummary(summary);
+      denySummary(summary);
+    } else if (summary.isBuilt) {
+      summary.key.removeDenial(summary.view);
     }
+  }
+
+  private void denySummary(KeySummary summary) {
+    SummaryDenial denial =
+        summary
+            .key
+            .getDenial(summary.view)
+            .addDenial(minReadMicros, budget.isOversized(summary.byteCount));
+    summary.key.putDenial(summary.view, denial);
+    if (denial.allowsEviction(minReadMicros)) {
+      budget.requestRoom(summary.byteCount);
+    }
+    removeSummary(summary);
   }
 }

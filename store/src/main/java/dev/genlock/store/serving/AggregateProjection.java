@@ -125,7 +125,7 @@ final class AggregateProjection {
     int keyOffset = planner.getKeyOffset(lookup);
     int keyLength = LittleEndian.getUnsignedShort(request, keyOffset - Short.BYTES);
     return ("key %s of view %s has more than %d events in its windows, which is the limit without a summary, and"
-            + " its summary is being built or repaired; retry, and give the store nodes more heap if this persists")
+            + " its summary is being built or repaired, or does not fit in the heap; retry, and give the store nodes more heap if this persists")
         .formatted(
             GenlockException.formatValue(
                 KeyCodec.of(view.source().entities()).decode(request, keyOffset, keyLength)),

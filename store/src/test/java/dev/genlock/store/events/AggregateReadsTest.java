@@ -346,25 +346,87 @@ class AggregateReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "oversized-summary-evicts-other-sources",
-      withExceptions = AssertionError.class)
   void summaryThatCannotFitEvictsNoRequiredSummary() {
-    int eventCount = AggregateReads.MAX_SCANNED_EVENT_COUNT + 100;
-    for (int id = 0; id < eventCount; id++) {
-      putEvent(0, nowMicros, id, 1.0, "t");
-    }
+    putUnscannableKey(0);
     summarizeKey(0);
     maintainer = new SummaryMaintainer(slices::add, 2 * findSummary(0).byteCount);
-    for (int id = 0; id < eventCount; id++) {
-      putEvent(1, nowMicros - id % 50 * SECOND, id, 1.0, "t".repeat(100) + id);
-    }
+    putOversizedKey(1);
 
     for (int tick = 0; tick < 10; tick++) {
       assertThat(readRow(reads, 1)).as("the row of the oversized key 1").isNull();
       finishRepairs();
       assertThat(hasBuiltSummary(0)).as("key 0 has its summary at tick %d", tick).isTrue();
     }
+  }
+
+  /** The other summaries leave too little room to show that key 9 is oversized. */
+  @Test
+  void deniedSummaryEvictsNoneThatIsReadAndIsRebuiltWithABackoff() {
+    putUnscannableKey(0);
+    putUnscannableKey(1);
+    finishRepairs();
+    maintainer = new SummaryMaintainer(slices::add, 2 * findSummary(0).byteCount);
+    putOversizedKey(9);
+
+    int buildCount = 0;
+    for (int tick = 0; tick < 200; tick++) {
+      nowMicros += SECOND / 20;
+      assertThat(readRow(reads, 9)).isNull();
+      assertThat(readRow(reads, 0)).as("key 0 at tick %d", tick).isNotNull();
+      assertThat(readRow(reads, 1)).as("key 1 at tick %d", tick).isNotNull();
+      SummaryDenial denial = getDenial(9);
+      finishRepairs();
+      buildCount += getDenial(9).equals(denial) ? 0 : 1;
+    }
+
+    assertThat(buildCount).isBetween(2, 10);
+  }
+
+  @Test
+  void deniedSummaryThatFitsEvictsUnreadOnes() {
+    for (int key = 0; key < 3; key++) {
+      putUnscannableKey(key);
+    }
+    finishRepairs();
+    maintainer = new SummaryMaintainer(slices::add, findSummary(0).byteCount * 21 / 10);
+    updateSummaries();
+    putUnscannableKey(3);
+
+    for (int tick = 0; tick < 20 && readRow(reads, 3) == null; tick++) {
+      nowMicros += SECOND / 20;
+      finishRepairs();
+    }
+
+    assertThat(hasBuiltSummary(3)).isTrue();
+  }
+
+  @Test
+  void oversizedKeyIsSummarizedAfterItHasShrunk() {
+    putUnscannableKey(0);
+    finishRepairs();
+    maintainer = new SummaryMaintainer(slices::add, 2 * findSummary(0).byteCount);
+    updateSummaries();
+    putOversizedKey(1);
+    finishRepairs();
+    assertThat(getDenial(1).allowsEviction(nowMicros)).isFalse();
+
+    nowMicros += 200 * SECOND;
+    putUnscannableKey(1);
+    summarizeKey(1);
+
+    assertThat(getDenial(1)).isEqualTo(SummaryDenial.NONE);
+  }
+
+  /** Most keys are this small, and their scans more than double the CPU time of a vector. */
+  @Test
+  @ExpectedToFail(value = "events-saturate-small-stores", withExceptions = AssertionError.class)
+  void workOfARepeatedReadDoesNotGrowWithTheEventsOfASmallKey() {
+    maintainView(TOTALS);
+    putOrderedEvents(0, 2);
+    long smallUpdateCount = countUpdatesOfRepeatedRead(0);
+    putOrderedEvents(2, 60);
+
+    assertThat(countUpdatesOfRepeatedRead(0)).isLessThanOrEqualTo(4 * smallUpdateCount);
   }
 
   @Test
@@ -507,6 +569,34 @@ class AggregateReadsTest {
     for (int id = firstId; id < endId; id++) {
       putEvent(0, nowMicros + id, id, 1.0, "t");
     }
+  }
+
+  private long countUpdatesOfRepeatedRead(long key) {
+    for (int count = 0; count < 10; count++) {
+      readRow(reads, key);
+      finishRepairs();
+    }
+    long firstCount = reads.getUpdateCount();
+    readRow(reads, key);
+    return reads.getUpdateCount() - firstCount;
+  }
+
+  private void putUnscannableKey(long key) {
+    for (int id = 0; id < AggregateReads.MAX_SCANNED_EVENT_COUNT + 100; id++) {
+      putEvent(key, nowMicros, id, 1.0, "t");
+    }
+  }
+
+  private void putOversizedKey(long key) {
+    for (int id = 0; id < AggregateReads.MAX_SCANNED_EVENT_COUNT + 100; id++) {
+      putEvent(key, nowMicros - id % 40 * SECOND, id, 1.0, "t".repeat(100) + id);
+    }
+  }
+
+  private SummaryDenial getDenial(long key) {
+    return table
+        .getLargeKey(loadRecord(key), KeyCodec.encodeInt64(key))
+        .getDenial(selection.transform());
   }
 
   private ChunkReader loadRecord(long key) {
