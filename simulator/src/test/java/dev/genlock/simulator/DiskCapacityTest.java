@@ -17,12 +17,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No command fills a disk: it ends or is refused, and another source is served meanwhile. */
 class DiskCapacityTest extends SourceClusterFixture {
@@ -109,7 +110,6 @@ class DiskCapacityTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "stream-fills-follower-disks", withExceptions = AssertionError.class)
   void streamStopsNoFollowerOfAPrimaryWithALargerDisk() {
     startLimitedCluster(1, 2, TABLE_BYTES);
     setCapacity(getStore(1), 10 * TABLE_BYTES);
@@ -125,9 +125,36 @@ class DiskCapacityTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "small-sources-take-erasure-space", withExceptions = AssertionError.class)
+  void streamThatAFollowerStoppedContinuesOnceItsDiskIsEnlarged() {
+    startLimitedCluster(1, 2, 10 * TABLE_BYTES);
+    setCapacity(getStore(2), TABLE_BYTES);
+    runForMillis(11_000);
+    CompletableFuture<?> write = CompletableFuture.completedFuture(null);
+    int key = KEY_COUNT;
+    for (; !write.isCompletedExceptionally(); key += 10) {
+      write = writer.writeAsync(createRows(key, 10, TEXT));
+      runUntil(write::isDone);
+      runForMillis(25);
+    }
+    runForMillis(1000);
+
+    for (int count = 0; count < 30; count++) {
+      write = writer.writeAsync(createRows(key++, 1, TEXT));
+      runUntil(write::isDone);
+      assertRefusedForDisk(write);
+      assertThat(write.exceptionNow()).hasMessageContaining("node store-2 ");
+    }
+    setCapacity(getStore(2), 10 * TABLE_BYTES);
+    runForMillis(1500);
+
+    awaitResult(writer.writeAsync(createRows(key, BATCH_ROW_COUNT, TEXT)));
+    assertClusterIsHealthy();
+  }
+
+  @Test
   void smallSourcesLeaveRoomForAnErasure() {
     startLimitedCluster(1, 2, TABLE_BYTES);
+    awaitResult(otherWriter.writeAsync(createRows(0, KEY_COUNT, "value")));
     List<SourceWriter> writers =
         IntStream.range(0, 50).mapToObj(index -> createSource("small" + index)).toList();
     CompletableFuture<?> write = CompletableFuture.completedFuture(null);
@@ -136,11 +163,50 @@ class DiskCapacityTest extends SourceClusterFixture {
       runUntil(write::isDone);
     }
 
-    long epoch = callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("0")))).epoch();
+    long epoch = callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("1000")))).epoch();
     runForMillis(60_000);
 
     assertThat(callAdmin(new AdminRequest.GetErasure(epoch)).state())
         .isEqualTo(ErasureReply.State.PURGED);
+    assertRefusedForDisk(write);
+    assertClusterIsHealthy();
+  }
+
+  /** The retired rows stay in the checkpoints for a while, so their space is not free at once. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "4, false", "4, true"})
+  void spaceOfARetiredSourceCanBeUsedAtOnce(int keptRowRatio, boolean isLoad) {
+    startLimitedCluster(1, 2, 3 * TABLE_BYTES);
+    SourceWriter retiredWriter = createSource("retired");
+    SourceWriter keptWriter = createSource("kept");
+    int rowCount = 0;
+    for (CompletableFuture<?> write = writeAllKeys(); !write.isCompletedExceptionally(); ) {
+      boolean isRetired = rowCount / 20 % (1 + keptRowRatio) == 0;
+      write = (isRetired ? retiredWriter : keptWriter).writeAsync(createRows(rowCount, 20, TEXT));
+      rowCount += 20;
+      runUntil(write::isDone);
+      runForMillis(10);
+    }
+    runForMillis(15_000);
+    int newRowCount = rowCount / (1 + keptRowRatio) * 6 / 10;
+
+    long deadlineNanos = scheduler.getNowNanos() + TimeUnit.MINUTES.toNanos(2);
+    callAdmin(new AdminRequest.RetireSource("retired", 1, true));
+    // The rows are dropped once no client can read the source's view.
+    CompletableFuture<?> write;
+    do {
+      runForMillis(100);
+      write = keptWriter.writeAsync(createRows(-KEY_COUNT, KEY_COUNT, "value"));
+      runUntil(write::isDone);
+    } while (write.isCompletedExceptionally() && scheduler.getNowNanos() < deadlineNanos);
+    if (isLoad) {
+      replaceRows(newRowCount);
+    } else {
+      for (int key = 0; key < newRowCount; key += 20) {
+        awaitResult(writer.writeAsync(createRows(key, 20, TEXT)));
+      }
+    }
+
     assertClusterIsHealthy();
   }
 

@@ -4,6 +4,8 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,9 +15,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The <i>capacity</i> is the free space plus the node's own files. It must hold the tables and
  * archives, and the next checkpoint of any one shard beside its last. The rest is the
- * <i>headroom</i>, of which the log may take half. As the headroom shrinks, checkpoints become more
- * frequent, then background work fails, then large sources cannot grow, and at last all writes are
- * refused.
+ * <i>headroom</i>, of which the log and the obsolete rows of checkpoints may take half. As the
+ * headroom shrinks, checkpoints become more frequent, and then the {@link DiskPressure} rises. A
+ * write is stored by every voter of its shard, so the budget also keeps the pressure that each peer
+ * has last reported.
  */
 public final class DiskBudget {
   private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
@@ -29,6 +32,7 @@ public final class DiskBudget {
   private final String nodeId;
   private final ShardDisk disk;
   private final List<Share> shares = new ArrayList<>();
+  private final Map<String, DiskPressure> pressureByPeerId = new ConcurrentHashMap<>();
   private long tickCount;
   private long windowCapacityBytes;
   private long previousWindowCapacityBytes;
@@ -54,7 +58,41 @@ public final class DiskBudget {
 
     /** Returns by how much the log can grow before a checkpoint no longer fits. */
     long getSlackBytes() {
-      return getHeadroomBytes() - space.logBytes();
+      return getHeadroomBytes() - space.logBytes() - demand.obsoleteBytes();
+    }
+
+    long getMaxLogBytes() {
+      return getHeadroomBytes() / 2 - demand.obsoleteBytes();
+    }
+
+    boolean needsReclamation() {
+      return demand.obsoleteBytes() > Math.max(0, getHeadroomBytes() / 4);
+    }
+
+    boolean isExhausted() {
+      return demand.dataBytes() > 0 && getHeadroomBytes() < space.segmentBytes();
+    }
+
+    boolean allowsBackgroundWork() {
+      return demand.dataBytes() == 0
+          || (getBackgroundBytes() <= capacityBytes
+              && Math.min(getSlackBytes(), space.freeBytes()) >= space.segmentBytes() * 3 / 4);
+    }
+
+    DiskPressure getPressure() {
+      // The headroom during an erasure, which must stay above one segment.
+      long spareBytes = capacityBytes - demand.dataBytes() - demand.maxShardBytes();
+      long largeSourceReserveBytes = getReserveBytes() * 3 / 4;
+      if (allowsBackgroundWork()) {
+        return DiskPressure.NONE;
+      } else if (isExhausted() || getSlackBytes() < space.segmentBytes() / 2) {
+        return DiskPressure.WRITES;
+      } else if (spareBytes < (largeSourceReserveBytes + space.segmentBytes()) / 2) {
+        return DiskPressure.GROWTH;
+      }
+      return spareBytes < largeSourceReserveBytes
+          ? DiskPressure.LARGE_SOURCE_GROWTH
+          : DiskPressure.BACKGROUND_WORK;
     }
   }
 
@@ -83,20 +121,46 @@ public final class DiskBudget {
     return balance.getBackgroundBytes();
   }
 
-  public boolean allowsBackgroundWork() {
-    Balance current = balance;
-    // A follower cannot pause the primaries that fill its log.
-    return current.demand.dataBytes() == 0
-        || (current.getBackgroundBytes() <= current.capacityBytes
-            && Math.min(current.getSlackBytes(), current.space.freeBytes())
-                >= current.space.segmentBytes() * 3 / 4);
+  public String getNodeId() {
+    return nodeId;
   }
 
-  /** Returns whether large sources may still grow. */
-  public boolean allowsGrowth() {
-    Balance current = balance;
-    return current.capacityBytes - current.demand.dataBytes() - current.demand.maxShardBytes()
-        >= current.getReserveBytes() * 3 / 4;
+  public boolean allowsBackgroundWork() {
+    return balance.allowsBackgroundWork();
+  }
+
+  public DiskPressure getPressure() {
+    return balance.getPressure();
+  }
+
+  /** Returns this node's present pressure, or the last that the peer {@code voterId} reported. */
+  public DiskPressure getPressure(String voterId) {
+    return voterId.equals(nodeId)
+        ? getPressure()
+        : pressureByPeerId.getOrDefault(voterId, DiskPressure.NONE);
+  }
+
+  public void recordPeerPressure(String peerId, DiskPressure pressure) {
+    if (pressure == DiskPressure.NONE) {
+      pressureByPeerId.remove(peerId);
+    } else {
+      pressureByPeerId.put(peerId, pressure);
+    }
+  }
+
+  public boolean hasPeerPressure() {
+    return !pressureByPeerId.isEmpty();
+  }
+
+  /** Returns the node with the highest pressure among this one and {@code voterIds}. */
+  public String findFullestNode(List<String> voterIds) {
+    String fullestId = nodeId;
+    for (String voterId : voterIds) {
+      if (!getPressure(fullestId).includes(getPressure(voterId))) {
+        fullestId = voterId;
+      }
+    }
+    return fullestId;
   }
 
   /** Returns whether a joining replica may store another message. It measures the disk anew. */
@@ -105,47 +169,49 @@ public final class DiskBudget {
     return space.freeBytes() >= space.segmentBytes() * 3 / 4;
   }
 
-  /** Returns whether bulk writes must wait until checkpoints have shortened the log. */
+  /** Returns whether the shards with obsolete rows must be checkpointed without delay. */
+  public boolean needsReclamation() {
+    return balance.needsReclamation();
+  }
+
+  /** Returns whether bulk writes must wait until checkpoints have freed space. */
   public boolean isLogFull() {
     Balance current = balance;
-    return current.space.logBytes() > current.getHeadroomBytes() / 2
-        && !disk.listOverdueShards().isEmpty();
+    return current.space.logBytes() > current.getMaxLogBytes()
+        && (current.needsReclamation() || !disk.listOverdueShards().isEmpty());
   }
 
   /** Returns whether the log has no room, even after checkpoints. */
   public boolean isExhausted() {
-    Balance current = balance;
-    return current.demand.dataBytes() > 0
-        && current.getHeadroomBytes() < current.space.segmentBytes();
+    return balance.isExhausted();
   }
 
-  /** Throws OVERLOADED while a write must wait for checkpoints, or for another primary. */
-  public void checkLogSpace(boolean isBulkWrite) {
-    Balance current = balance;
-    if (isExhausted()) {
-      throw new GenlockException(ErrorCode.OVERLOADED, describeShortage("writes"));
-    } else if (current.demand.dataBytes() > 0
-        && (current.getSlackBytes() < current.space.segmentBytes() / 2
-            || (isBulkWrite && isLogFull()))) {
+  /** Returns the refusal of the work that {@code pressure} on the node {@code fullNodeId} stops. */
+  public GenlockException createFailure(String fullNodeId, DiskPressure pressure) {
+    return new GenlockException(
+        pressure == DiskPressure.WRITES ? ErrorCode.OVERLOADED : ErrorCode.INSUFFICIENT_MEMORY,
+        describeShortage(fullNodeId, pressure.refusedWork));
+  }
+
+  /** Throws OVERLOADED while a bulk write must wait for checkpoints. */
+  public void checkBulkLogSpace() {
+    if (getDataBytes() > 0 && isLogFull()) {
       throw new GenlockException(
           ErrorCode.OVERLOADED,
-          describeShortage("writes until checkpoints have shortened its log"));
+          describeShortage(nodeId, "writes until checkpoints have shortened its log"));
     }
   }
 
-  /** {@code refusedWork} completes "has no space for". */
-  public GenlockException createFailure(String refusedWork) {
-    return new GenlockException(ErrorCode.INSUFFICIENT_MEMORY, describeShortage(refusedWork));
+  private String describeShortage(String fullNodeId, String refusedWork) {
+    return "the disk of node %s has no space for %s%s; enlarge or free the disk, add nodes, or retire generations"
+        .formatted(fullNodeId, refusedWork, fullNodeId.equals(nodeId) ? describeBalance() : "");
   }
 
-  private String describeShortage(String refusedWork) {
+  private String describeBalance() {
     Balance current = balance;
-    return ("the disk of node %s has no space for %s: it can use %d bytes, of which its tables and archives take %d"
-            + " and its log %d, and %d are reserved for checkpoints and streams;"
-            + " enlarge or free the disk, add nodes, or retire generations")
+    return (": it can use %d bytes, of which its tables and archives take %d and its log %d,"
+            + " and %d are reserved for checkpoints and streams")
         .formatted(
-            nodeId,
-            refusedWork,
             current.capacityBytes,
             current.demand.dataBytes(),
             current.space.logBytes(),
@@ -172,9 +238,9 @@ public final class DiskBudget {
             Math.max(windowCapacityBytes, previousWindowCapacityBytes),
             shares.stream().map(share -> share.demand).reduce(DiskDemand.NONE, DiskDemand::add));
     if (!wasExhausted && isExhausted()) {
-      LOG.error("stopped serving writes: {}", describeShortage("its log"));
+      LOG.error("stopped serving writes: {}", describeShortage(nodeId, "its log"));
     }
-    disk.limitLog(Math.max(space.segmentBytes() / 4, balance.getHeadroomBytes() / 2));
+    disk.limitLog(Math.max(space.segmentBytes() / 4, balance.getMaxLogBytes()));
   }
 
   private long sumFileBytes() {
@@ -203,6 +269,11 @@ public final class DiskBudget {
 
     public long getSegmentBytes() {
       return balance.space.segmentBytes();
+    }
+
+    /** Returns whether writes wait, or soon will, for checkpoints of any loop. */
+    public boolean awaitsCheckpoints() {
+      return isLogFull() || needsReclamation() || getPressure() == DiskPressure.WRITES;
     }
 
     /** Returns the size of the entries that all loops have appended to their common log. */

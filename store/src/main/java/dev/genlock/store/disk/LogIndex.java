@@ -123,7 +123,10 @@ final class LogIndex {
     return Math.max(minLogWeight, checkpointBytes + tableFileBytes);
   }
 
-  /** Returns the position before which the log weighs more than {@code weight}, or 0. */
+  /**
+   * Returns the position before which the log weighs more than {@code weight}, or 0. The first
+   * segment may exceed that by a quarter. A larger one was written under a higher limit.
+   */
   long findLimitPosition(long weight) {
     long remainingWeight = weight;
     for (int index = segments.size() - 1; index > 0; index--) {
@@ -132,7 +135,9 @@ final class LogIndex {
         return segments.get(index).startPosition;
       }
     }
-    return 0;
+    return segments.size() > 1 && segments.getFirst().weight - weight / 4 > remainingWeight
+        ? segments.get(1).startPosition
+        : 0;
   }
 
   /** Returns the shards with entries before {@code position}, the oldest first. */

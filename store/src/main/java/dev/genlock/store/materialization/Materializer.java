@@ -245,7 +245,8 @@ public final class Materializer {
           "the keyspace of shard " + write.shardId() + " is switching to new shards");
     }
     WriteValidator.validate(write, keyspace, generations, session.getClusterTimeMicros());
-    node.memory.checkWrite(writer.getState(), write);
+    Roster roster = Objects.requireNonNull(session.getImage().rosters().get(write.shardId()));
+    node.memory.checkWrite(writer.getState(), write, roster.durable());
     ShardReplica replica = getReplica(writer);
     Write.Callback callback =
         (supersededRows, failure) -> {

@@ -85,6 +85,7 @@ final class ShardGroup {
             new ReplicaContext(
                 loop,
                 node.host.disk(),
+                node.diskBudget,
                 tables,
                 archives,
                 links,

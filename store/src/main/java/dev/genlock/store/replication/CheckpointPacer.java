@@ -28,6 +28,9 @@ final class CheckpointPacer {
             diskShare.getUnsavedFraction() * (double) (nodeAppendedBytes - lastNodeAppendedBytes));
     lastAppendedBytes = appendedBytes;
     lastNodeAppendedBytes = nodeAppendedBytes;
-    return Math.max(MIN_BYTES_PER_TICK, (long) (LOG_RATE_MULTIPLE * growthBytes));
+    // The checkpoints that free space may be those of another loop, which wait for this one.
+    return diskShare.awaitsCheckpoints()
+        ? Long.MAX_VALUE
+        : Math.max(MIN_BYTES_PER_TICK, (long) (LOG_RATE_MULTIPLE * growthBytes));
   }
 }

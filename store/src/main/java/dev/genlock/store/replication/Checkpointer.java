@@ -7,9 +7,11 @@ import dev.genlock.store.state.CheckpointScan;
 import dev.genlock.store.state.ShardSizes;
 import dev.genlock.store.state.ShardState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class Checkpointer {
   private final CheckpointPacer pacer;
   private final Set<Integer> shrunkShardIds = new TreeSet<>();
   private final Set<Integer> urgentShardIds = new TreeSet<>();
+  private final Map<Integer, ObsoleteRows> obsoleteRowsByShardId = new TreeMap<>();
   private @Nullable Job job;
   private long tickCount;
   private DiskDemand demand = DiskDemand.NONE;
@@ -42,10 +45,14 @@ final class Checkpointer {
   /** The loop's appended entries and row files when {@link #demand} was computed. */
   private long checkedWrittenBytes;
 
+  /** True from the end of a checkpoint, which frees obsolete rows, until the sizes are checked. */
+  private boolean isDemandOutdated;
+
   private long bytesPerTick;
 
   /** A job ends silently when its replica's disk content is deleted. */
-  private record Job(ShardLog log, long diskVersion, CheckpointScan scan, boolean isUrgent) {
+  private record Job(
+      int shardId, ShardLog log, long diskVersion, CheckpointScan scan, boolean isUrgent) {
     boolean isCurrent() {
       return log.getDiskVersion() == diskVersion;
     }
@@ -60,8 +67,12 @@ final class Checkpointer {
   }
 
   void tick() {
+    // The last levels of pressure are less than a segment apart.
+    long maxUncheckedBytes =
+        context.diskBudget.allowsBackgroundWork() ? diskShare.getSegmentBytes() / 4 : 0;
     if (tickCount++ % SIZE_CHECK_TICKS == 0
-        || Math.abs(getWrittenBytes() - checkedWrittenBytes) > diskShare.getSegmentBytes() / 4) {
+        || isDemandOutdated
+        || Math.abs(getWrittenBytes() - checkedWrittenBytes) > maxUncheckedBytes) {
       checkSizes();
     }
     diskShare.update(demand, context.appendedBytes);
@@ -77,6 +88,7 @@ final class Checkpointer {
             shardIds.add(shardId);
           }
         });
+    shardIds.addAll(listShardsToReclaim());
     shardIds.addAll(context.disk.listShardsToCheckpoint());
     shardIds.addAll(urgentShardIds);
     shardIds.addAll(shrunkShardIds);
@@ -89,19 +101,35 @@ final class Checkpointer {
       boolean isUrgent = urgentShardIds.remove(shardId) || log.needsFirstCheckpoint();
       if (!log.hasCommitsSinceCheckpoint() && !log.hasReplaceableDamage()) {
         log.moveUncommittedEntries();
-      } else if (diskShare.tryReserveSpace(
-          ShardSizes.computeDiskDemand(replica.getState()).unsavedBytes())) {
+        continue;
+      }
+      DiskDemand shardDemand = ShardSizes.computeDiskDemand(replica.getState());
+      if (diskShare.tryReserveSpace(shardDemand.unsavedBytes())) {
         log.markCheckpoint();
         shrunkShardIds.remove(shardId);
         ShardState state = replica.getState();
+        getObsoleteRows(shardId).beginCheckpoint(shardDemand.dataBytes());
         CheckpointContent content =
             log.checkpoints.beginCheckpoint(
                 state.createHeader(log.getCommitIndex(), log.getCommitTerm()));
-        job = new Job(log, log.getDiskVersion(), new CheckpointScan(state, content), isUrgent);
+        job =
+            new Job(
+                shardId, log, log.getDiskVersion(), new CheckpointScan(state, content), isUrgent);
         writeChunk(job);
         return;
       }
     }
+  }
+
+  /** Returns the shards whose obsolete rows the disk needs back, by descending size of those. */
+  private List<Integer> listShardsToReclaim() {
+    return context.diskBudget.needsReclamation()
+        ? obsoleteRowsByShardId.entrySet().stream()
+            .filter(shard -> shard.getValue().getByteCount() > 0)
+            .sorted(Comparator.comparingLong(shard -> -shard.getValue().getByteCount()))
+            .map(Map.Entry::getKey)
+            .toList()
+        : List.of();
   }
 
   private long getWrittenBytes() {
@@ -135,14 +163,18 @@ final class Checkpointer {
 
   private void checkSizes() {
     demand = DiskDemand.NONE;
+    isDemandOutdated = false;
     checkedWrittenBytes = getWrittenBytes();
     shrunkShardIds.clear();
     urgentShardIds.clear();
+    obsoleteRowsByShardId.keySet().removeIf(shardId -> !mayHoldObsoleteRows(shardId));
     for (ShardReplica replica : replicas.values()) {
       ShardLog log = replica.getLog();
       if (log.hasDisk()) {
         DiskDemand shardDemand = ShardSizes.computeDiskDemand(replica.getState());
-        demand = demand.add(shardDemand);
+        ObsoleteRows obsoleteRows = getObsoleteRows(replica.getState().getShardId());
+        obsoleteRows.recordSize(shardDemand.dataBytes());
+        demand = demand.add(shardDemand.withObsoleteBytes(obsoleteRows.getByteCount()));
         if (log.checkpoints.hasCostlyReplay(shardDemand.unsavedBytes())
             || ShardSizes.needsPurge(replica.getState())
             || log.hasReplaceableDamage()) {
@@ -152,6 +184,20 @@ final class Checkpointer {
         }
       }
     }
+  }
+
+  private ObsoleteRows getObsoleteRows(int shardId) {
+    return obsoleteRowsByShardId.computeIfAbsent(shardId, _ -> new ObsoleteRows());
+  }
+
+  /** Returns false if the disk holds at most a checkpoint of the shard's present state. */
+  private boolean mayHoldObsoleteRows(int shardId) {
+    ShardReplica replica = replicas.get(shardId);
+    return replica != null
+        && replica.getLog().hasDisk()
+        && !replica.isReceivingSnapshot()
+        && (replica.getLog().hasCommitsSinceCheckpoint()
+            || (job != null && job.shardId == shardId));
   }
 
   private void writeChunk(Job current) {
@@ -168,6 +214,8 @@ final class Checkpointer {
             context.metrics.checkpoints.increment();
             endJob();
             current.log.handleCheckpoint();
+            getObsoleteRows(current.shardId).finishCheckpoint();
+            isDemandOutdated = true;
           });
     } else {
       long rate = Math.max(bytesPerTick, current.isUrgent ? URGENT_BYTES_PER_TICK : 0);

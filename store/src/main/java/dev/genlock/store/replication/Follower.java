@@ -210,7 +210,8 @@ final class Follower implements ReplicaRole {
             context.isWarmingUp ? 0 : replica.getRosterVersion(),
             log.getKind(),
             accepted,
-            index);
+            index,
+            context.diskBudget.getPressure());
     context.links.reply(primaryId, ack);
   }
 }

@@ -7,6 +7,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceSet;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.ArchivePage;
@@ -89,6 +90,7 @@ public final class PeerFrames {
   private static final byte SOURCE_PAGE = 69;
   private static final List<PeerMessage.Poll.Kind> POLL_KINDS =
       List.of(PeerMessage.Poll.Kind.values());
+  private static final List<DiskPressure> DISK_PRESSURES = List.of(DiskPressure.values());
   private static final List<Forward.Content> FORWARD_CONTENTS =
       List.of(Forward.Content.ENTRIES, Forward.Content.NOTICE, Forward.Content.ACK);
 
@@ -176,7 +178,7 @@ public final class PeerFrames {
       case Ack ack -> {
         putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
         output
-            .put(toByte(ack.kind() == ReplicaKind.VOTER))
+            .put((byte) (ack.kind() == ReplicaKind.VOTER ? 1 + ack.diskPressure().ordinal() : 0))
             .put(toByte(ack.accepted()))
             .putLong(ack.index());
       }
@@ -323,15 +325,7 @@ public final class PeerFrames {
               input.getLong(),
               input.get() != 0,
               getEntries(input));
-      case ACK ->
-          new Ack(
-              shardId,
-              term,
-              input.getLong(),
-              input.getLong(),
-              input.get() != 0 ? ReplicaKind.VOTER : ReplicaKind.CACHE,
-              input.get() != 0,
-              input.getLong());
+      case ACK -> getAck(shardId, term, input);
       case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getWitnesses(input));
       case SCHEDULE ->
           new Schedule(shardId, term, input.getLong(), getTime(input), input.get() != 0);
@@ -434,6 +428,22 @@ public final class PeerFrames {
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
       default -> throw GenlockException.invalidArgument("unknown peer message kind " + kind);
     };
+  }
+
+  /** One byte is 0 for a cache, and otherwise has a voter's pressure, which 0.4.0 ignores. */
+  private static Ack getAck(int shardId, long term, ByteBuffer input) {
+    long replicaId = input.getLong();
+    long rosterVersion = input.getLong();
+    byte kindCode = input.get();
+    return new Ack(
+        shardId,
+        term,
+        replicaId,
+        rosterVersion,
+        kindCode != 0 ? ReplicaKind.VOTER : ReplicaKind.CACHE,
+        input.get() != 0,
+        input.getLong(),
+        DISK_PRESSURES.get(Math.clamp(kindCode - 1, 0, DISK_PRESSURES.size() - 1)));
   }
 
   private static SourceSet getSources(ByteBuffer input) {

@@ -2,6 +2,7 @@ package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceSet;
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.state.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public sealed interface PeerMessage {
    * @param replicaId grows whenever the process recreates or demotes its replica
    * @param rosterVersion the newest roster that the sender has seen
    * @param index if accepted, the sender's log matches up to here; else its commit index
+   * @param diskPressure that of the sender's node if {@code kind} is a voter
    */
   record Ack(
       int shardId,
@@ -52,7 +54,8 @@ public sealed interface PeerMessage {
       long rosterVersion,
       ReplicaKind kind,
       boolean accepted,
-      long index)
+      long index,
+      DiskPressure diskPressure)
       implements PeerMessage {}
 
   /** Asks for a frame, whose timestamps measure the round trip. */

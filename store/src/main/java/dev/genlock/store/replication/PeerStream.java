@@ -1,6 +1,7 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Roster;
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.Decision;
@@ -32,6 +33,7 @@ final class PeerStream {
   private static final int RELAYED_PROBE_TICKS = 6;
   private static final int CHUNK_RETRY_TICKS = 10;
   private static final int ABANDON_TICKS = 60;
+  private static final int PRESSURE_PROBE_TICKS = 20;
 
   /**
    * A joining cache that lacks more entries than this fetches a snapshot, which spares the primary.
@@ -59,6 +61,7 @@ final class PeerStream {
   private long sentTerm;
   private long sentDecisionIndex;
   private int silentTicks;
+  private long idleTickCount;
 
   /** Unlike {@link #silentTicks}, this outlasts resends and abandoned snapshots. */
   private int unansweredTicks;
@@ -195,6 +198,9 @@ final class PeerStream {
       endSnapshot();
     }
     rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
+    if (kind == ReplicaKind.VOTER) {
+      context.diskBudget.recordPeerPressure(peer.nodeId(), ack.diskPressure());
+    }
     if (ack.accepted()) {
       hasMatched = true;
       if (ack.index() >= log.getCommitIndex()) {
@@ -286,6 +292,7 @@ final class PeerStream {
   void tick() {
     remainingBackoffTicks = Math.max(0, remainingBackoffTicks - 1);
     if (snapshot == null && matchIndex >= sentIndex) {
+      probeDiskPressure();
       sendNewEntries();
       return;
     }
@@ -308,6 +315,15 @@ final class PeerStream {
         sendAppend(sentIndex, sentTerm, true, List.of());
       }
       submitChunk(snapshot);
+    }
+  }
+
+  /** Refused writes cause no acknowledgement, so the end of a voter's pressure needs a probe. */
+  private void probeDiskPressure() {
+    if ((++idleTickCount + state.getShardId()) % PRESSURE_PROBE_TICKS == 0
+        && kind == ReplicaKind.VOTER
+        && context.diskBudget.getPressure(peer.nodeId()) != DiskPressure.NONE) {
+      probe();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.genlock.store.replication;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveStore;
+import dev.genlock.store.disk.DiskBudget;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.BatchLimits;
@@ -25,6 +26,7 @@ public final class ReplicaContext {
 
   final EventLoop loop;
   final ShardDisk disk;
+  final DiskBudget diskBudget;
   final TableFactory memory;
   final ArchiveStore archives;
   final Purger purger;
@@ -57,6 +59,7 @@ public final class ReplicaContext {
   public ReplicaContext(
       EventLoop loop,
       ShardDisk disk,
+      DiskBudget diskBudget,
       TableFactory memory,
       ArchiveStore archives,
       ShardLinks links,
@@ -66,6 +69,7 @@ public final class ReplicaContext {
       ReplicationMetrics metrics) {
     this.loop = loop;
     this.disk = disk;
+    this.diskBudget = diskBudget;
     this.memory = memory;
     this.archives = archives;
     this.links = links;

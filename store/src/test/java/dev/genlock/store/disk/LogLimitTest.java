@@ -25,4 +25,16 @@ class LogLimitTest {
       assertThat(fixture.disk.measureSpace().logBytes()).isLessThan(500);
     }
   }
+
+  @Test
+  void segmentFromBeforeALowerLimitMakesItsShardOverdue() {
+    try (DiskFixture fixture = new DiskFixture(directory)) {
+      fixture.appendEntry(1, 1, "x".repeat((int) DiskFixture.SEGMENT_WEIGHT));
+      fixture.appendEntry(2, 1, "x");
+
+      fixture.disk.limitLog(DiskFixture.SEGMENT_WEIGHT * 3 / 4);
+
+      assertThat(fixture.disk.listOverdueShards()).containsExactly(1);
+    }
+  }
 }

@@ -17,6 +17,7 @@ import dev.genlock.store.materialization.row.Write;
 import dev.genlock.store.materialization.write.MemoryGuard;
 import dev.genlock.store.table.RowTable;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,7 +148,8 @@ class MemoryGuardTest {
                     ? RowTrailer.setTrailer(row, 0, row.length, 1, 1)
                     : row);
     try {
-      guard.checkWrite(shard.state, new ClientRequest.Write(1, 1, 0, kind, null, false, rows));
+      guard.checkWrite(
+          shard.state, new ClientRequest.Write(1, 1, 0, kind, null, false, rows), List.of());
       return true;
     } catch (GenlockException e) {
       assertThat(e.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);

@@ -4,6 +4,7 @@ import static dev.genlock.store.replication.ReplicaFixture.CACHE_ID;
 import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
@@ -77,9 +78,11 @@ class CommitDecisionTest {
     fixture.startTerm(1, "a", List.of(CACHE_ID));
     acknowledgeByVoters(1);
     // Roster version 0 makes commits wait for the joiner, but prevents its proposal.
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, ReplicaKind.CACHE, true, 1));
+    fixture.deliverMessage(
+        CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, ReplicaKind.CACHE, true, 1, DiskPressure.NONE));
     fixture.replica.getPrimary().append(LogEntry.Content.createEmpty());
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, ReplicaKind.CACHE, true, 2));
+    fixture.deliverMessage(
+        CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, ReplicaKind.CACHE, true, 2, DiskPressure.NONE));
     acknowledgeByVoters(2);
 
     fixture.deliverMessage(CACHE_ID, createAck(41, 1));
@@ -101,7 +104,7 @@ class CommitDecisionTest {
   }
 
   private static Ack createAck(long replicaId, long index) {
-    return new Ack(SHARD_ID, 1, replicaId, 1, ReplicaKind.VOTER, true, index);
+    return new Ack(SHARD_ID, 1, replicaId, 1, ReplicaKind.VOTER, true, index, DiskPressure.NONE);
   }
 
   private long getCommitIndex() {

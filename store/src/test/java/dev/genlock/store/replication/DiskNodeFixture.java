@@ -57,11 +57,13 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
     PeerLinks links =
         new PeerLinks(
             this, network, session, FrameBudget.LARGEST, new SimpleMeterRegistry(), (_, _) -> {});
+    DiskBudget diskBudget = new DiskBudget(NODE_ID, disk);
     replicas =
         new ReplicaSet(
             new ReplicaContext(
                 this,
                 disk,
+                diskBudget,
                 memory,
                 archives,
                 new ShardLinks(links, new Handoff(this, this), session),
@@ -69,7 +71,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
                 LIMITS,
                 VisibilitySettings.DEFAULT,
                 metrics),
-            new DiskBudget(NODE_ID, disk),
+            diskBudget,
             _ -> true);
     replicas.recover();
     archiveFiles.deleteOtherBlocks(archives.getFiles().listLastBlocks());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowLayout;
+import dev.genlock.store.disk.TestDiskBudgets;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -36,6 +37,7 @@ class OversizedEntryTest {
         new ReplicaContext(
             new TestLoop(),
             null,
+            TestDiskBudgets.createUnlimited(),
             memory,
             TestArchives.createStore(memory),
             null,

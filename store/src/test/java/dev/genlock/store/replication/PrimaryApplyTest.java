@@ -6,6 +6,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.disk.TestDiskBudgets;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
@@ -78,6 +79,7 @@ class PrimaryApplyTest {
         new ReplicaContext(
             loop,
             null,
+            TestDiskBudgets.createUnlimited(),
             memory,
             TestArchives.createStore(memory),
             null,

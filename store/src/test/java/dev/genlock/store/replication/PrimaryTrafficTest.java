@@ -5,6 +5,7 @@ import static dev.genlock.store.replication.ReplicaFixture.SECOND_CACHE_ID;
 import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import java.util.HashSet;
@@ -27,7 +28,8 @@ class PrimaryTrafficTest {
 
     for (int expectedCount = 2; expectedCount < 10; expectedCount++) {
       for (int index = 0; index < 20; index++) {
-        fixture.deliverMessage("b", new Ack(SHARD_ID, 1, 20, 1, ReplicaKind.VOTER, false, 0));
+        fixture.deliverMessage(
+            "b", new Ack(SHARD_ID, 1, 20, 1, ReplicaKind.VOTER, false, 0, DiskPressure.NONE));
       }
 
       assertThat(fixture.listSent("b", Append.class))
@@ -65,7 +67,14 @@ class PrimaryTrafficTest {
     fixture.deliverMessage(
         nodeId,
         new Ack(
-            SHARD_ID, 1, replicaId, 1, hasDisk ? ReplicaKind.VOTER : ReplicaKind.CACHE, true, 1));
+            SHARD_ID,
+            1,
+            replicaId,
+            1,
+            hasDisk ? ReplicaKind.VOTER : ReplicaKind.CACHE,
+            true,
+            1,
+            DiskPressure.NONE));
   }
 
   private void runTicks(int tickCount) {

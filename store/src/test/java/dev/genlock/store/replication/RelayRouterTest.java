@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Roster;
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.round.FrameBudget;
@@ -158,7 +159,8 @@ class RelayRouterTest {
 
     private void handleMessage(Roster.Reader origin, PeerMessage message) {
       if (message instanceof Append) {
-        router.sendAck(origin.nodeId(), new Ack(0, 1, 1, 1, ReplicaKind.CACHE, true, 0));
+        router.sendAck(
+            origin.nodeId(), new Ack(0, 1, 1, 1, ReplicaKind.CACHE, true, 0, DiskPressure.NONE));
       } else if (acknowledgers.add(origin)) {
         lastAckMillis = (loop.getNanoTime() - startNanos) / MILLIS;
       }

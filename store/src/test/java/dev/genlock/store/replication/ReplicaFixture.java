@@ -17,6 +17,7 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.disk.TestDiskBudgets;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.scheduling.Handoff;
@@ -101,6 +102,7 @@ final class ReplicaFixture implements AutoCloseable {
         new ReplicaContext(
             loop,
             null,
+            TestDiskBudgets.createUnlimited(),
             memory,
             TestArchives.createStore(memory),
             new ShardLinks(links, new Handoff(loop, loop), session),

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
@@ -152,7 +153,9 @@ class VisibilityPlannerTest {
   }
 
   private static void acknowledgeByVoters(ReplicaFixture fixture, long index) {
-    fixture.deliverMessage("b", new Ack(SHARD_ID, 1, 20, 1, ReplicaKind.VOTER, true, index));
-    fixture.deliverMessage("c", new Ack(SHARD_ID, 1, 30, 1, ReplicaKind.VOTER, true, index));
+    fixture.deliverMessage(
+        "b", new Ack(SHARD_ID, 1, 20, 1, ReplicaKind.VOTER, true, index, DiskPressure.NONE));
+    fixture.deliverMessage(
+        "c", new Ack(SHARD_ID, 1, 30, 1, ReplicaKind.VOTER, true, index, DiskPressure.NONE));
   }
 }

@@ -8,11 +8,13 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.disk.DiskBudget;
+import dev.genlock.store.disk.DiskPressure;
 import dev.genlock.store.materialization.row.Write;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableFactory;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -109,7 +111,7 @@ public final class MemoryGuard {
 
   public GenlockException createBackgroundFailure() {
     if (hasBackgroundMemory() && !disk.allowsBackgroundWork()) {
-      return disk.createFailure("loads, backfills and reshards");
+      return disk.createFailure(disk.getNodeId(), DiskPressure.BACKGROUND_WORK);
     }
     return new GenlockException(
         ErrorCode.INSUFFICIENT_MEMORY,
@@ -121,11 +123,17 @@ public final class MemoryGuard {
                 100 * (1 - MemoryLimits.BACKGROUND_FRACTION)));
   }
 
+  /** Returns whether {@link #checkWrite} may need the sizes of sources. */
+  boolean restrictsGrowth() {
+    return !allowsBackgroundWork() || disk.hasPeerPressure();
+  }
+
   /**
-   * Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}, and
-   * OVERLOADED if it may after its next checkpoints.
+   * Throws INSUFFICIENT_MEMORY unless this node's memory and the disks of the shard's {@code
+   * voterIds} may store the valid rows of {@code write}, and OVERLOADED if they may after their
+   * next checkpoints.
    */
-  public void checkWrite(ShardState state, ClientRequest.Write write) {
+  public void checkWrite(ShardState state, ClientRequest.Write write, List<String> voterIds) {
     boolean isLoad =
         switch (write.kind()) {
           case PUSH, SESSION, OVERWRITE -> false;
@@ -134,15 +142,39 @@ public final class MemoryGuard {
     if (!allowsBackgroundWork()) {
       checkGrowth(state, write, isLoad);
     }
-    disk.checkLogSpace(isLoad);
+    checkDisk(state, write, isLoad, disk.findFullestNode(voterIds));
+    if (isLoad) {
+      disk.checkBulkLogSpace();
+    }
+  }
+
+  private void checkDisk(
+      ShardState state, ClientRequest.Write write, boolean isLoad, String voterId) {
+    DiskPressure pressure = disk.getPressure(voterId);
+    boolean isRefused =
+        switch (pressure) {
+          case NONE -> false;
+          case BACKGROUND_WORK -> isLoad && growsAnySource(state, write);
+          case LARGE_SOURCE_GROWTH ->
+              isLoad
+                  ? growsAnySource(state, write)
+                  : growsLargeSource(state, write, Math.min(limitBytes, disk.getDataBytes()));
+          // Tombstones of absent keys take disk space too.
+          case GROWTH -> needsSpace(state, new RowBlockReader(write.rows()), _ -> true, false);
+          case WRITES -> true;
+        };
+    if (isRefused) {
+      throw disk.createFailure(
+          voterId,
+          isLoad && pressure != DiskPressure.WRITES ? DiskPressure.BACKGROUND_WORK : pressure);
+    }
   }
 
   private void checkGrowth(ShardState state, ClientRequest.Write write, boolean isLoad) {
     if (write.kind() == ClientRequest.WriteKind.REPLACE) {
       throw createBackgroundFailure();
     }
-    if ((isLoad || isFullBeyondTimeout())
-        && needsMemory(state, new RowBlockReader(write.rows()), _ -> true)) {
+    if ((isLoad || isFullBeyondTimeout()) && growsAnySource(state, write)) {
       throw isLoad
           ? createBackgroundFailure()
           : new GenlockException(
@@ -156,10 +188,11 @@ public final class MemoryGuard {
           ErrorCode.INSUFFICIENT_MEMORY,
           "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
               .formatted(nodeId, 100 * SMALL_SOURCE_FRACTION));
-    } else if (!disk.allowsGrowth()
-        && growsLargeSource(state, write, Math.min(limitBytes, disk.getDataBytes()))) {
-      throw disk.createFailure("the growth of large sources");
     }
+  }
+
+  private boolean growsAnySource(ShardState state, ClientRequest.Write write) {
+    return needsMemory(state, new RowBlockReader(write.rows()), _ -> true);
   }
 
   private boolean growsLargeSource(ShardState state, ClientRequest.Write write, long totalBytes) {
@@ -189,6 +222,14 @@ public final class MemoryGuard {
 
   private boolean needsMemory(
       ShardState state, RowBlockReader row, IntPredicate isRestrictedSource) {
+    return needsSpace(state, row, isRestrictedSource, true);
+  }
+
+  private boolean needsSpace(
+      ShardState state,
+      RowBlockReader row,
+      IntPredicate isRestrictedSource,
+      boolean allowsNewTombstones) {
     byte[] block = row.getBuffer();
     boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
     while (row.next()) {
@@ -212,7 +253,7 @@ public final class MemoryGuard {
               : row.getRowLength();
       if (length > storedLength
           && isRestrictedSource.test(row.getTableId())
-          && !(allowsTombstones && isTombstone)) {
+          && !(allowsTombstones && isTombstone && (allowsNewTombstones || storedLength >= 0))) {
         return true;
       }
     }

@@ -70,7 +70,7 @@ public final class NodeMemory {
     /** Publishes this loop's figures. Only a nearly full node needs more than the first. */
     public void tick() {
       duplicateBytes = tables.getDuplicateBytes();
-      if (shares.size() > 1 && !guard.allowsBackgroundWork()) {
+      if (shares.size() > 1 && guard.restrictsGrowth()) {
         reclaimableBytes =
             MemoryGuard.estimateReclaimableBytes(tables, replicas.getBackfillingTableBytes());
         bytesBySourceId =
