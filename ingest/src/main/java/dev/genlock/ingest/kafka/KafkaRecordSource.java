@@ -71,6 +71,11 @@ final class KafkaRecordSource implements RecordSource, AutoCloseable {
   }
 
   @Override
+  public List<Long> fetchFirstTimestamps() {
+    return admin.fetchFirstTimestamps(describeTopic());
+  }
+
+  @Override
   public boolean isPositioned(int partition) {
     return positionedPartitions.contains(partition);
   }

@@ -50,6 +50,9 @@ interface RecordSource {
    */
   List<Long> fetchOffsetsAt(Instant time);
 
+  /** Returns the timestamp of each partition's first record, or -1 if it has none. */
+  List<Long> fetchFirstTimestamps();
+
   /** Returns whether {@link #seek} is in effect. {@link #fetchTopic} may undo it. */
   boolean isPositioned(int partition);
 

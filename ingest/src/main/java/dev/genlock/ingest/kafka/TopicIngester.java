@@ -4,9 +4,11 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.kafka.RecordSource.Topic;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +102,36 @@ final class TopicIngester {
     }
     pass = new TopicPass(context, state, topic, tieOrder);
     isAnnounced = false;
+    observeSavedRecordTimes(state, topic);
     return pass;
+  }
+
+  /**
+   * Dates the topic by the first records that {@code state} has passed, unless it may have missed
+   * some. Releases before 0.4.1 reported no such time, and no record is read again for it.
+   */
+  private void observeSavedRecordTimes(KafkaResumeState state, Topic topic) {
+    List<Integer> readPartitions =
+        IntStream.range(0, state.partitions().size())
+            .filter(
+                index ->
+                    state.topicId().equals(topic.id())
+                        && state.partitions().get(index).nextOffset()
+                            > topic.ranges().get(index).startOffset())
+            .boxed()
+            .toList();
+    if (readPartitions.isEmpty() || state.interval().getSinceMicros() > 0) {
+      return;
+    }
+    try {
+      List<Long> timestamps = context.records().fetchFirstTimestamps();
+      readPartitions.stream()
+          .filter(index -> index < timestamps.size() && timestamps.get(index) > 0)
+          .forEach(index -> context.sink().observeRecordTime(timestamps.get(index)));
+    } catch (RetriableException error) {
+      LOG.warn(
+          "Cannot get the first timestamps of topic {}: {}", getTopicName(), error.getMessage());
+    }
   }
 
   /** Returns false if {@link #refreshTopic} must succeed before {@link #copyRecords}. */

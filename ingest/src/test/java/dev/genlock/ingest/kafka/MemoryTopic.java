@@ -150,6 +150,18 @@ final class MemoryTopic {
       }
 
       @Override
+      public List<Long> fetchFirstTimestamps() {
+        return logs.stream()
+            .map(
+                log ->
+                    log.records.values().stream()
+                        .map(ConsumerRecord::timestamp)
+                        .findFirst()
+                        .orElse(-1L))
+            .toList();
+      }
+
+      @Override
       public boolean isPositioned(int partition) {
         return positions.containsKey(partition);
       }

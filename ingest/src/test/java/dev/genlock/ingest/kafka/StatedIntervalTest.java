@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the period for which a node states that every record is saved. */
 @Tag("slow")
@@ -57,9 +56,6 @@ class StatedIntervalTest extends IngestFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "upgraded-topic-is-dated-by-first-read",
-      withExceptions = AssertionError.class)
   void recordsThatAnEarlierReleaseHasReadDateTheTopic() {
     topic.append(0, START_MILLIS - HOUR_MILLIS, "a", ROW);
     generation.addLegacyWriter(
@@ -68,6 +64,18 @@ class StatedIntervalTest extends IngestFixture {
     runNode();
 
     assertThat(generation.firstRecordMillis).isEqualTo(START_MILLIS - HOUR_MILLIS);
+  }
+
+  @Test
+  void skippedRecordsDoNotDateTheTopicAfterARestart() {
+    topic.append(0, START_MILLIS - 2 * HOUR_MILLIS, "a", ROW);
+    topic.append(0, START_MILLIS, "a", ROW);
+    startTime = Timestamps.toInstant(START_MICROS - HOUR_MICROS);
+
+    runNode();
+    runNode();
+
+    assertThat(generation.firstRecordMillis).isEqualTo(START_MILLIS);
   }
 
   @Test
