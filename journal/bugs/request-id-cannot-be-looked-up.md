@@ -6,6 +6,6 @@
 
 **Cause.** Armeria refuses double dots in a query string by default.
 
-**Fix.** The gateway allows them. Armeria still refuses U+0000 and U+007F. Refusing reads with such ids would break programs that work today, so that remains a known issue.
+**Fix.** The gateway allows them. Armeria still refuses U+0000 and U+007F, so the CLI and Python send the id in the body of `log/search`. Refusing reads with such ids would break programs that work today.
 
-**Test.** The request id of `HistoryEndToEndTest`.
+**Test.** The request id of `HistoryEndToEndTest`, and `GatewayServerTest.requestIdWithAControlCharacterCanBeQueried`.

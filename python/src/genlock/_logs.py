@@ -30,8 +30,8 @@ async def set_log_sample(
 async def get_logged_reads(
     connection: Connection, deployment: str, request_id: str, timeout: float
 ) -> list[dict[str, Any]]:
-    path = _create_path(deployment, "log", request_id=request_id)
-    return list((await connection.call_http(path, None, timeout))["reads"])
+    path = _create_path(deployment, "log/search")
+    return list((await connection.call_http(path, {"request_id": request_id}, timeout))["reads"])
 
 
 async def check_skew(

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -45,7 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Each test uses one name of its own for its source, view and deployment. */
@@ -693,9 +691,10 @@ class GatewayServerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "request-id-cannot-be-looked-up", withExceptions = AssertionError.class)
   void requestIdWithAControlCharacterCanBeQueried() {
-    String body = gateway.get("/v1/deployments/eta/log?request_id=a%7Fb").body();
-    assertFalse(body.contains("Invalid request path"), body);
+    String body =
+        gateway.post("/v1/deployments/eta/log/search", "{'request_id':'a\\u007f\\u0000b'}").body();
+    // This cluster has no history node, to which the query goes next.
+    assertTrue(body.contains("history node"), body);
   }
 }

@@ -6,6 +6,7 @@ import dev.genlock.cli.command.TextTable;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.history.log.ServedRead;
 import dev.genlock.training.monitor.LogMonitor;
+import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,10 +34,10 @@ public final class LogCommand {
     protected void execute() {
       printReply(
           getGateway()
-              .get(
-                  "/v1/deployments/%s/log?request_id=%s"
-                      .formatted(
-                          GatewayClient.encode(deployment), GatewayClient.encode(requestId))),
+              .post(
+                  "/v1/deployments/%s/log/search".formatted(GatewayClient.encode(deployment)),
+                  Map.of("request_id", requestId),
+                  null),
           LogMonitor.RequestReads.class,
           reply -> reply.reads().stream().map(Get::formatRead).collect(Collectors.joining("\n")));
     }

@@ -183,6 +183,7 @@ class RoleMatrixTest {
       DEPLOY POST /v1/deployments/:name/delete? {}
       DEPLOY POST /v1/deployments/:name/log? {'sample':0}
       READ_ALL GET /v1/deployments/:name/log?request_id=a
+      READ_ALL POST /v1/deployments/:name/log/search {'request_id':'a'}
       MONITOR GET /v1/deployments/:name/skew
       MONITOR POST /v1/deployments/:name/drift {}
       DEPLOY POST /v1/deployments/:name/drift {'save_baseline':true}

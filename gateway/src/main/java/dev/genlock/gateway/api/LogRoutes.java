@@ -38,6 +38,8 @@ public final class LogRoutes {
 
   private record LogBody(Double sample) {}
 
+  private record SearchBody(@Nullable String requestId) {}
+
   private record DriftBody(@Nullable JsonNode baseline, boolean saveBaseline) {}
 
   private final GenlockClient client;
@@ -73,12 +75,12 @@ public final class LogRoutes {
     router.addGet(
         PATH + "/log",
         List.of("request_id"),
-        request ->
-            runQuery(
-                request,
-                new LogQuery.FindRequest(
-                    request.getPathParameter("name"),
-                    ApiRequest.requireField("request_id", request.findParameter("request_id")))));
+        request -> findRequest(request, request.findParameter("request_id")));
+    // The server refuses some control characters in a query string, which request ids may have.
+    router.addPost(
+        PATH + "/log/search",
+        List.of(),
+        request -> findRequest(request, request.parseBody(SearchBody.class).requestId()));
     router.addGet(
         PATH + "/skew",
         List.of("since"),
@@ -96,6 +98,13 @@ public final class LogRoutes {
             ApiRequest.requireField("sample", request.parseBody(LogBody.class).sample()));
     AccessPolicy.checkRequest(request.getPrincipal(), change);
     return client.callAdmin(change, request.getAdminOptions());
+  }
+
+  private byte[] findRequest(ApiRequest request, @Nullable String requestId) {
+    return runQuery(
+        request,
+        new LogQuery.FindRequest(
+            request.getPathParameter("name"), ApiRequest.requireField("request_id", requestId)));
   }
 
   private byte[] measureDrift(ApiRequest request) {
