@@ -185,6 +185,17 @@ class TrainingSetBuilderTest {
         .anyMatch(warning -> warning.contains("1 lookups") && warning.contains("equal event"));
   }
 
+  /** The same file, if it was loaded instead of pushed, must give {@link #laterRowWinsATie}. */
+  @Test
+  @ExpectedToFail(value = "training-differs-from-serving", withExceptions = AssertionError.class)
+  void tieOfTwoPushesIsDecidedAsInServing() throws Exception {
+    history = "id,event_time,seconds\n1,2020-01-01 10:00,9\n1,2020-01-01 10:00,1\n";
+
+    build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n");
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(400, PRESENT)");
+  }
+
   @Test
   void repeatedRowAndATieThatNoLabelSeesAreNotReported() throws Exception {
     history =
