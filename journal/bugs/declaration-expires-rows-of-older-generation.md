@@ -6,4 +6,10 @@
 
 **Cause.** That fix had changed step 4 from repeating each `apply` to applying the current definitions, which touch only the newest generation. The declaration of step 6 then resumed the expiry.
 
-**Fix.** Step 4 again repeats each `apply`, as in 0.4.0. The find's control follows that step, and keeps the rows. No code changed: a declaration states that nothing is missing, and the restored cluster cannot know of an apply that was left out.
+**Fix.** While its expiry is paused, the generation that a new one replaces takes the new retention if that is longer (`RetentionRules.adoptRetention`).
+
+**First attempt.** Only the manual changed: step 4 again repeats each `apply`. That is still needed if the old cluster gave the older generation a longer retention than its successor, of which the restored cluster cannot know.
+
+**Test.** `RestoredCatalogTest.olderGenerationResumesItsExpiryUnderTheLongerRetention`.
+
+**Cost.** If only the new generation had the longer retention, the older one keeps more rows than it did. Applying its definition again shortens that.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the operator knows the last retention, but expiry ran from the restore on.
 
-**Fix.** A restore pauses the expiry of each source at the backup's time (`SourceGeneration.expiryPausedAtMicros`). An apply of that generation, a `declare-complete`, `--retention`, `--no-gap` or a salvage confirms the retention. Until then `status` names the source.
+**Fix.** A restore pauses the expiry of each source at the backup's time (`SourceGeneration.expiryPausedAtMicros`). A `declare-complete` or replace load of that source, `--retention`, `--no-gap` or a salvage confirms the retention. Until then `status` names the source.
 A restore still requires `--retention` if a row expires within 10 minutes, because such a source would grow from the start.
 
 **Earlier fix.** It only printed when the first row would expire. An operator who missed that time lost the rows.

@@ -213,7 +213,8 @@ public final class BackupDirectory {
       List<BackupIndex.Source> sources,
       List<Erasure> erasures,
       Instant endTime,
-      boolean salvaged)
+      boolean salvaged,
+      List<Integer> resumedSourceIds)
       throws IOException {
     BackupIndex index =
         new BackupIndex(
@@ -224,6 +225,7 @@ public final class BackupDirectory {
             catalog.time(),
             endTime,
             salvaged,
+            resumedSourceIds,
             sources);
     writeFile(CATALOG_FILE, catalog.catalog());
     writeFile(ERASURE_FILE, ErasureFile.encode(erasures));

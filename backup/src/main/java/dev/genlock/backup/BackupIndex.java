@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param time the backup holds every write that was acknowledged before it
  * @param endTime when its last row had been copied; null before release 0.3.0
  * @param salvaged whether it holds the final state of a stopped cluster
+ * @param resumedSourceIds the sources whose expiry is paused in the catalog, but removed rows
+ *     before {@code endTime}; null before release 0.4.1
  */
 public record BackupIndex(
     int formatVersion,
@@ -24,6 +26,7 @@ public record BackupIndex(
     Instant time,
     @Nullable Instant endTime,
     @Nullable Boolean salvaged,
+    @Nullable List<Integer> resumedSourceIds,
     List<Source> sources) {
   /** Version 1 has no erasures, and version 2 has no {@link ShardFile}s. */
   static final int FORMAT_VERSION = 3;

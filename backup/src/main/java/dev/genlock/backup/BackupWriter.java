@@ -74,11 +74,12 @@ public final class BackupWriter {
               .copySources(catalog.sources());
     }
     CatalogReply finalCatalog = fetchCatalog(client);
-    checkRetentions(catalog, finalCatalog);
+    List<Integer> resumedSourceIds = checkRetentions(catalog, finalCatalog);
     checkRecoveries(catalog.epoch(), CatalogExport.decodeCatalog(finalCatalog.catalog()).history());
     // These include the erasures of rows that were copied meanwhile.
     List<Erasure> erasures = client.callAdmin(new AdminRequest.ExportErasures()).records();
-    return directory.writeCatalog(catalog, sources, erasures, finalCatalog.time(), false);
+    return directory.writeCatalog(
+        catalog, sources, erasures, finalCatalog.time(), false, resumedSourceIds);
   }
 
   /**
@@ -95,8 +96,12 @@ public final class BackupWriter {
     }
   }
 
-  /** Refuses if a source may have removed rows that the retention in {@code savedCatalog} keeps. */
-  static void checkRetentions(CatalogReply savedCatalog, CatalogReply finalCatalog) {
+  /**
+   * Refuses if a source may have removed rows that the retention in {@code savedCatalog} keeps.
+   * Returns {@link BackupIndex#resumedSourceIds}.
+   */
+  static List<Integer> checkRetentions(CatalogReply savedCatalog, CatalogReply finalCatalog) {
+    List<Integer> resumedSourceIds = new ArrayList<>();
     long nowMicros = Timestamps.toMicros(finalCatalog.time());
     Map<Integer, SourceGeneration> finalSources =
         CatalogExport.decodeCatalog(finalCatalog.catalog()).image().sources();
@@ -112,7 +117,11 @@ public final class BackupWriter {
                     saved.number(),
                     current == null ? "was retired" : "got a shorter retention"));
       }
+      if (computeExpiryMicros(current, nowMicros) > computeExpiryMicros(saved, nowMicros)) {
+        resumedSourceIds.add(saved.id());
+      }
     }
+    return resumedSourceIds;
   }
 
   /** The end of a pause of the expiry confirms the saved retention, and so does not count. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,6 @@ final class RestoreRetentions {
 
   /** Returns the confirmed retentions by {@code source@N}. The registry shortens none. */
   Map<String, AdminRequest.RetentionChange> listChanges() {
-    long endMicros = Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time()));
     Set<String> unknownNames = new TreeSet<>(statedRetentions.keySet());
     Map<String, AdminRequest.RetentionChange> changes = new HashMap<>();
     for (SourceGeneration source : sources.values()) {
@@ -58,7 +58,7 @@ final class RestoreRetentions {
         changes.put(
             formatName(source),
             new AdminRequest.RetentionChange(
-                text == null ? definition.retention() : Durations.parse(text), endMicros));
+                text == null ? definition.retention() : Durations.parse(text), getEndMicros()));
       }
     }
     if (!unknownNames.isEmpty()) {
@@ -66,6 +66,19 @@ final class RestoreRetentions {
           "--retention names sources that the backup does not have: " + unknownNames);
     }
     return changes;
+  }
+
+  /** Returns {@link AdminRequest.BeginRestore#expiryMicros}. */
+  Map<String, Long> listExpiryTimes() {
+    List<Integer> resumedIds = Objects.requireNonNullElse(index.resumedSourceIds(), List.of());
+    return sources.values().stream()
+        .filter(source -> source.definition().retention() != null)
+        .filter(source -> source.expiryPausedAtMicros() == null || resumedIds.contains(source.id()))
+        .collect(Collectors.toMap(RestoreRetentions::formatName, _ -> getEndMicros()));
+  }
+
+  private long getEndMicros() {
+    return Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time()));
   }
 
   /** Returns the row count of {@code block}. Thread-safe. */
@@ -114,7 +127,7 @@ final class RestoreRetentions {
     return listUnconfirmedSources().stream()
         .map(
             source ->
-                "%s has the backup's retention of %s; its rows do not expire until you apply its current definition"
+                "%s has the backup's retention of %s; its rows do not expire until you have applied its current definition, and then loaded a snapshot or declared it complete"
                     .formatted(
                         formatName(source), Durations.format(source.definition().retention())))
         .toList();

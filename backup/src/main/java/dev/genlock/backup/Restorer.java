@@ -108,7 +108,8 @@ public final class Restorer {
             uploadedCount,
             options.skippedGenerationCount(),
             index.getCopiedVersions(),
-            retentionChanges));
+            retentionChanges,
+            retentions.listExpiryTimes()));
     ErasureFile.importRecords(client, erasures);
     ErasureFile.waitForErasures(client, ErasureReply.State.EXECUTED);
 

@@ -141,7 +141,12 @@ public final class Salvager {
     }
     return new Result(
         directory.writeCatalog(
-            export.reply(), sources, erasures.stream().distinct().toList(), Instant.now(), true),
+            export.reply(),
+            sources,
+            erasures.stream().distinct().toList(),
+            Instant.now(),
+            true,
+            List.of()),
         export.changes(),
         incompleteShardIds,
         omittedRows,

@@ -47,7 +47,8 @@ class BackupDamageTest {
         List.of(),
         List.of(),
         Instant.EPOCH,
-        false);
+        false,
+        List.of());
   }
 
   @ParameterizedTest

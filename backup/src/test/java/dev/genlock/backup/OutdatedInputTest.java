@@ -25,6 +25,7 @@ class OutdatedInputTest {
             Instant.EPOCH,
             null,
             false,
+            null,
             List.of());
     RegistryPosition outdated = new RegistryPosition("a", 9, 1);
 

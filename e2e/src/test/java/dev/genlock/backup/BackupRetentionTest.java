@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.cli.TestCluster;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
@@ -69,6 +70,8 @@ class BackupRetentionTest {
           .extractingByKeys("stats@1", "stats@2")
           .map(AdminRequest.RetentionChange::retention)
           .containsExactly(Duration.ofHours(1), Duration.ofHours(3));
+      assertThat(createRetentions(catalog, Map.of()).listExpiryTimes())
+          .containsEntry("stats@1", Timestamps.toMicros(catalog.time().plusSeconds(20)));
     }
   }
 
@@ -81,6 +84,7 @@ class BackupRetentionTest {
             "cluster",
             catalog.epoch(),
             catalog.time(),
+            catalog.time().plusSeconds(20),
             null,
             null,
             List.of()),

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     undone; 0 if every undone version has a record
  * @param readableSinceMicros when its initial load or its restore ended, or when it was created if
  *     it needed neither; {@link #NOT_READABLE} until then. It is 0 if that preceded release 0.4.1.
- * @param expiryPausedAtMicros the time of the backup whose retention, which may be outdated, has
- *     yet to be confirmed; no row expires after it. Null otherwise.
+ * @param expiryPausedAtMicros the end of the backup whose retention, which may be outdated, has yet
+ *     to be confirmed; no row expires after it. Null otherwise.
  */
 @Copyable
 public record SourceGeneration(

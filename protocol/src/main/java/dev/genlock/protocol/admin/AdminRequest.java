@@ -852,6 +852,8 @@ public sealed interface AdminRequest<R> {
    * @param skippedGenerationCount how many source generation numbers to leave unused
    * @param copiedVersions by {@code source@N}; an absent one has the catalog's version
    * @param retentions by {@code source@N}, those that are longer than the catalog's
+   * @param expiryMicros by {@code source@N}, the time up to which its rows expired while they were
+   *     copied. An absent one has the time of the catalog, or of a pause of its expiry.
    */
   @SuppressWarnings("ArrayRecordComponent")
   record BeginRestore(
@@ -860,12 +862,31 @@ public sealed interface AdminRequest<R> {
       int uploadedPartCount,
       int skippedGenerationCount,
       Map<String, CopiedVersion> copiedVersions,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RetentionChange> retentions)
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RetentionChange> retentions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> expiryMicros)
       implements Change {
 
     public BeginRestore {
       copiedVersions = new TreeMap<>(copiedVersions);
       retentions = retentions == null ? Map.of() : new TreeMap<>(retentions);
+      expiryMicros = expiryMicros == null ? Map.of() : new TreeMap<>(expiryMicros);
+    }
+
+    public BeginRestore(
+        String backupId,
+        byte[] catalog,
+        int uploadedPartCount,
+        int skippedGenerationCount,
+        Map<String, CopiedVersion> copiedVersions,
+        Map<String, RetentionChange> retentions) {
+      this(
+          backupId,
+          catalog,
+          uploadedPartCount,
+          skippedGenerationCount,
+          copiedVersions,
+          retentions,
+          Map.of());
     }
 
     public BeginRestore(

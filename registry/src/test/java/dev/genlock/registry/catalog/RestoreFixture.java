@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class RestoreFixture extends DataVersionFixture {
   static final String SETTINGS = "initial_load: none, max_lag: never";
 
-  final CatalogFixture target = createCluster();
+  final DataVersionFixture target = createCluster();
 
   @BeforeEach
   void promoteThreeTimes() {
@@ -22,8 +22,8 @@ abstract class RestoreFixture extends DataVersionFixture {
     }
   }
 
-  static CatalogFixture createCluster() {
-    CatalogFixture cluster = new CatalogFixture() {};
+  static DataVersionFixture createCluster() {
+    DataVersionFixture cluster = new DataVersionFixture() {};
     cluster.call(new AdminRequest.UpgradeCluster());
     cluster.advanceTime(HOUR);
     return cluster;

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.PromotionWatch;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
@@ -19,13 +21,13 @@ import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -86,22 +88,29 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "restores-reissue-numbers", withExceptions = AssertionError.class)
   void laterRestoreIssuesNoNumberOfABurstOfApplies() {
     byte[] catalog = exportCatalog(this);
     restoreCatalog(target, catalog);
-    List<Integer> numbers =
-        Stream.of("a", "b", "c", "d", "e", "f")
-            .map(
-                column ->
-                    target.apply(formatSource(SETTINGS, column)).sources().getFirst().generation())
-            .toList();
+    List<Integer> numbers = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      numbers.add(applyWithRetries(target, formatSource(SETTINGS, "c" + index)));
+    }
     CatalogFixture later = createCluster();
-    later.advanceTime(Duration.ofSeconds(2));
+    later.advanceTime(Duration.between(later.getNow(), target.getNow()).plus(SECOND));
     restoreCatalog(later, catalog);
 
-    assertThat(later.apply(formatSource(SETTINGS, "g")).sources().getFirst().generation())
-        .isNotIn(numbers);
+    assertThat(applyWithRetries(later, formatSource(SETTINGS, "other"))).isNotIn(numbers);
+  }
+
+  /** Returns the number of the source, which a second of waiting must make available. */
+  private static int applyWithRetries(CatalogFixture cluster, String definitions) {
+    try {
+      return cluster.apply(definitions).sources().getFirst().generation();
+    } catch (GenlockException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+      cluster.advanceTime(SECOND);
+      return cluster.apply(definitions).sources().getFirst().generation();
+    }
   }
 
   @Test
@@ -127,7 +136,7 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"apply", "declare", "state", "no gap", "nothing"})
+  @ValueSource(strings = {"apply", "declare", "replace", "state", "no gap", "nothing"})
   void expiryResumesOnceTheRetentionIsConfirmed(String confirmation) {
     String definition = formatSource(SETTINGS + ", retention: 1h, revision: second");
     int number = apply(definition).sources().getFirst().generation();
@@ -150,16 +159,110 @@ class RestoredCatalogTest extends RestoreFixture {
     if (confirmation.equals("apply")) {
       target.apply(definition);
     } else if (confirmation.equals("declare")) {
-      target.call(new AdminRequest.DeclareComplete(List.of(name), null, "replayed"));
+      declareComplete(number);
+    } else if (confirmation.equals("replace")) {
+      target.replace(number, target.getNow());
     }
 
-    boolean isPaused = confirmation.equals("nothing");
+    boolean isPaused = List.of("apply", "nothing").contains(confirmation);
     long nowMicros = target.host.getClusterTimeMicros();
     assertThat(target.findSource(number).getRetentionFloorMicros(nowMicros))
         .isEqualTo((isPaused ? backupMicros : nowMicros) - HOUR.toNanos() / 1000);
     assertThat(target.getStatus().warnings())
         .filteredOn(warning -> warning.startsWith("no row of " + name + " has expired"))
         .hasSize(isPaused ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30d, 720", "1h, 1", "10m, 1"})
+  void olderGenerationResumesItsExpiryUnderTheLongerRetention(String retention, int expectedHours) {
+    String settings = SETTINGS + ", revision: second, retention: ";
+    int number = apply(formatSource(settings + "1h")).sources().getFirst().generation();
+    restoreCatalog(target, exportCatalog(this));
+
+    declareComplete(
+        target
+            .apply(formatSource(settings + retention, "added"))
+            .sources()
+            .getFirst()
+            .generation());
+
+    assertThat(target.findSource(number).expiryPausedAtMicros()).isNull();
+    assertThat(target.findSource(number).definition().retention()).hasHours(expectedHours);
+  }
+
+  private void declareComplete(int number) {
+    target.call(new AdminRequest.DeclareComplete(List.of("stats@" + number), null, "replayed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedApplyOfAnOutdatedRetentionExpiresNoRow(boolean isStated) {
+    String settings = SETTINGS + ", revision: second, retention: ";
+    int number = apply(formatSource(settings + "1h")).sources().getFirst().generation();
+    long backupMicros = host.getClusterTimeMicros();
+    var change = new AdminRequest.RetentionChange(DAY, backupMicros);
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup",
+            exportCatalog(this),
+            0,
+            100,
+            Map.of(),
+            isStated ? Map.of("stats@" + number, change) : Map.of()));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", true));
+    target.advanceTime(HOUR.multipliedBy(2));
+
+    for (String retention : List.of("1h", "1d")) {
+      target.apply(formatSource(settings + retention));
+      assertThat(
+              target
+                  .findSource(number)
+                  .computeExpiredBeforeMicros(target.host.getClusterTimeMicros()))
+          .isEqualTo(backupMicros - HOUR.toNanos() / 1000);
+    }
+    declareComplete(number);
+    target.apply(formatSource(settings + "2h"));
+
+    assertThat(target.findSource(number).expiryPausedAtMicros()).isNull();
+  }
+
+  @Test
+  void generationsOfTheBackupKeepTheirDifferentRetentions() {
+    String settings = SETTINGS + ", revision: second, retention: ";
+    int number = apply(formatSource(settings + "1h")).sources().getFirst().generation();
+    apply(formatSource(settings + "30d", "added"));
+    restoreCatalog(target, exportCatalog(this));
+
+    declareComplete(
+        target.apply(formatSource(settings + "30d", "added")).sources().getFirst().generation());
+
+    assertThat(target.findSource(number).expiryPausedAtMicros()).isNull();
+    assertThat(target.findSource(number).definition().retention()).isEqualTo(HOUR);
+  }
+
+  @Test
+  void longerRetentionLacksTheRowsThatExpiredDuringTheBackup() {
+    String settings = SETTINGS + ", revision: second, retention: ";
+    int number = apply(formatSource(settings + "1h")).sources().getFirst().generation();
+    long endMicros = Timestamps.toMicros(getNow().plus(MINUTE));
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup",
+            exportCatalog(this),
+            0,
+            100,
+            Map.of(),
+            Map.of(),
+            Map.of("stats@" + number, endMicros)));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", true));
+
+    target.apply(formatSource(settings + "30d"));
+
+    assertThat(target.findSource(number).expiredBeforeMicros())
+        .isEqualTo(endMicros - HOUR.toNanos() / 1000);
   }
 
   @Test

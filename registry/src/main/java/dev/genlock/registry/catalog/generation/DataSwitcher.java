@@ -209,6 +209,9 @@ public final class DataSwitcher {
               history.withVersion(history.getVersion(part.sourceId(), number).withArchive(null)));
     }
     recordInHistory(editor, change);
+    if (change.load() != null) {
+      RestoreManager.resumeExpiry(editor, sourceName);
+    }
     GenerationManager.markWaitingViewsReady(editor);
     List<String> warnings = new ArrayList<>(change.warnings());
     warnings.addAll(RollbackTargets.listWarnings(editor, change));

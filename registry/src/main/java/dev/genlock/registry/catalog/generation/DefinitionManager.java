@@ -117,11 +117,17 @@ public final class DefinitionManager {
     SourceGeneration source;
     if (existingId != null) {
       requireInitialLoad(editor.getSource(existingId), definition);
-      source =
-          RetentionRules.redefineSource(editor.getSource(existingId), definition, editor.nowMicros);
+      source = RetentionRules.applyDefinition(editor, editor.getSource(existingId), definition);
       RetentionRules.recordChange(editor, source);
       keepGapOfRemovedPushes(source);
     } else {
+      RestoreManager.checkNumberIsDue(
+          editor,
+          new GenerationName(name, nextNumber),
+          RestoreManager.getSourceNumberFloor(editor));
+      if (previousId != null) {
+        RetentionRules.adoptRetention(editor, previousId, definition);
+      }
       List<Integer> projectionIds = new ArrayList<>();
       for (int olderId : editor.sources.getUnretiredIds(name)) {
         if (editor.getSourceDefinition(olderId).isExactProjectionOf(definition)) {

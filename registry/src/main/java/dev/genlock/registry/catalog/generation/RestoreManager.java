@@ -16,6 +16,7 @@ import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.HistoryNodeReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.CatalogUpload;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -160,7 +162,7 @@ public final class RestoreManager {
     checkEmpty(editor);
     BackupCatalog backup = decodeCatalog.apply(joinCatalog(editor, request));
 
-    // An earlier restore of this backup has issued numbers too, though not one a second.
+    // An earlier restore of this backup has issued numbers too, at most one a second.
     long ageMillis = Math.max(0, editor.nowMicros - backup.timeMicros()) / 1000;
     int ageSeconds = (int) Math.min(ageMillis / 1000, MAX_AGE_SECONDS);
     int skippedNumberCount = skippedCount == 0 ? 0 : skippedCount + ageSeconds;
@@ -180,7 +182,13 @@ public final class RestoreManager {
             computeNumberFloor(
                 editor.sources.allIds().keySet(), getSourceNumberFloor(editor), skippedNumberCount),
             computeNumberFloor(
-                editor.views.allIds().keySet(), getViewNumberFloor(editor), skippedNumberCount));
+                editor.views.allIds().keySet(), getViewNumberFloor(editor), skippedNumberCount),
+            skippedCount == 0
+                ? null
+                : Long.valueOf(
+                    Math.min(
+                        editor.nowMicros,
+                        backup.timeMicros() + TimeUnit.SECONDS.toMicros(ageSeconds))));
 
     editor.restoredRetryRecords = backup.retryRecords();
     editor.skipTableIds(0, SKIPPED_TABLE_ID_COUNT + ageSeconds);
@@ -190,10 +198,16 @@ public final class RestoreManager {
     }
     for (SourceGeneration source : backup.image().sources().values()) {
       // The old cluster may have lengthened the retention after the backup.
+      long pausedMicros =
+          request
+              .expiryMicros()
+              .getOrDefault(
+                  new GenerationName(source.definition().name(), source.number()).toString(),
+                  Objects.requireNonNullElse(source.expiryPausedAtMicros(), backup.timeMicros()));
       editor.image.sources.put(
-          source.definition().retention() == null || source.expiryPausedAtMicros() != null
+          source.definition().retention() == null
               ? source
-              : source.withExpiryPausedAtMicros(backup.timeMicros()));
+              : source.withExpiryPausedAtMicros(pausedMicros));
     }
     for (SourceGeneration source : backup.image().sources().values()) {
       WriterManager.fenceWriters(editor, source.id());
@@ -230,8 +244,8 @@ public final class RestoreManager {
       SourceGeneration redefined =
           change == null
               ? restoring
-              : RetentionRules.lengthenRetention(
-                  restoring, change.retention(), change.timeMicros());
+              : RetentionRules.lengthenRetention(restoring, change.retention(), change.timeMicros())
+                  .withExpiryPausedAtMicros(null);
       RetentionRules.recordChange(editor, redefined);
       editor.image.sources.put(redefined);
     }
@@ -288,9 +302,10 @@ public final class RestoreManager {
       }
     }
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
+      // A pause from before the backup still awaits its confirmation.
+      Long pausedMicros = source.expiryPausedAtMicros();
       boolean isRetentionCurrent =
-          !request.recordGap()
-              && Objects.equals(source.expiryPausedAtMicros(), restore.backupMicros());
+          !request.recordGap() && pausedMicros != null && pausedMicros >= restore.backupMicros();
       editor.image.sources.put(
           (isRetentionCurrent ? source.withExpiryPausedAtMicros(null) : source)
               .withRestoring(false));
@@ -306,24 +321,43 @@ public final class RestoreManager {
     GenerationManager.markWaitingViewsReady(editor);
   }
 
-  /** A declaration states that all changes since the backup are repeated, also of a retention. */
+  /** Returns the time of the backup, while no snapshot or declaration has ended its gap. */
+  static @Nullable Long findOpenGapMicros(CatalogEditor editor, int sourceId) {
+    SourceProgress progress = editor.getProgress(sourceId);
+    Gap loss = progress.loss();
+    return editor.restore != null
+            && loss != null
+            && loss.startMicros() <= editor.restore.backupMicros()
+            && loss.endMicros()
+                > Math.max(progress.snapshotMicros(), progress.declaredCompleteUntilMicros())
+        ? Long.valueOf(editor.restore.backupMicros())
+        : null;
+  }
+
   public static void resumeExpiry(CatalogEditor editor, AdminRequest.DeclareComplete request) {
-    for (String text : request.sources()) {
-      GenerationName name = GenerationName.parse(text);
-      for (int id : editor.getSource(name.name(), name.number()).listGroupingIds()) {
-        if (editor.getSource(id).expiryPausedAtMicros() != null) {
-          editor.image.sources.put(editor.getSource(id).withExpiryPausedAtMicros(null));
-        }
+    request.sources().forEach(text -> resumeExpiry(editor, GenerationName.parse(text).name()));
+  }
+
+  /**
+   * Resumes the expiry of all generations of a source. A declaration or a replace load follows the
+   * applies that a restore repeats, so only then are the retentions final.
+   */
+  static void resumeExpiry(CatalogEditor editor, String sourceName) {
+    for (int id : editor.listGroupingIds(sourceName)) {
+      if (editor.getSource(id).expiryPausedAtMicros() != null) {
+        editor.image.sources.put(editor.getSource(id).withExpiryPausedAtMicros(null));
       }
     }
   }
 
   public static List<String> describePausedExpiries(CatalogEditor editor) {
     return editor.image.sources.getAll().values().stream()
-        .filter(source -> source.expiryPausedAtMicros() != null)
+        .filter(
+            source ->
+                source.expiryPausedAtMicros() != null && source.definition().retention() != null)
         .map(
             source ->
-                "no row of %1$s has expired since its backup, whose retention may be outdated; apply its current definition, or, for an older generation whose retention is unchanged, run 'genlock source declare-complete %1$s'"
+                "no row of %1$s has expired since its backup, whose retention may be outdated; once its definition is current, load a snapshot with --mode replace, or run 'genlock source declare-complete %1$s'"
                     .formatted(editor.getWholeSourceName(source.id())))
         .distinct()
         .toList();
@@ -336,7 +370,25 @@ public final class RestoreManager {
 
   /** Returns the number of a new generation of the view {@code name}. */
   static int getNextViewNumber(CatalogEditor editor, String name) {
-    return Math.max(editor.views.getLastNumber(name), getViewNumberFloor(editor)) + 1;
+    int number = Math.max(editor.views.getLastNumber(name), getViewNumberFloor(editor)) + 1;
+    checkNumberIsDue(editor, new GenerationName(name, number), getViewNumberFloor(editor));
+    return number;
+  }
+
+  /**
+   * Delays a generation, by an error that clients retry, until a later restore of the same backup
+   * would skip its number. Replacing this cluster takes at least a second.
+   */
+  static void checkNumberIsDue(CatalogEditor editor, GenerationName generation, int floor) {
+    Long floorMicros = editor.restore == null ? null : editor.restore.floorMicros();
+    if (floorMicros != null
+        && editor.nowMicros
+            < floorMicros + TimeUnit.SECONDS.toMicros(generation.number() - floor - 1L)) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "%s cannot be created yet, because a restored cluster issues one number of a name for each second since its restore; apply again in a second"
+              .formatted(generation));
+    }
   }
 
   static int getViewNumberFloor(CatalogEditor editor) {

@@ -24,31 +24,63 @@ final class RetentionRules {
   private RetentionRules() {}
 
   /**
-   * Returns {@code source} with {@code definition}, which ends a pause of its expiry. If that
-   * lengthens or removes the retention, the writes that it had expired stay ignored: their
-   * tombstones are gone, so a replay would restore deleted rows.
+   * Returns {@code source} as an apply of {@code definition} leaves it. Until the gap of a restore
+   * ends, an apply may repeat one that a later one has undone, so a shorter retention waits.
    */
-  static SourceGeneration redefineSource(
-      SourceGeneration source, SourceDefinition definition, long nowMicros) {
-    SourceGeneration redefined = source.withDefinition(definition).withExpiryPausedAtMicros(null);
-    long floorMicros = source.getRetentionFloorMicros(nowMicros);
-    if (redefined.getRetentionFloorMicros(nowMicros) >= floorMicros) {
-      return redefined;
+  static SourceGeneration applyDefinition(
+      CatalogEditor editor, SourceGeneration source, SourceDefinition definition) {
+    SourceGeneration redefined = source.withDefinition(definition);
+    Long backupMicros = RestoreManager.findOpenGapMicros(editor, source.id());
+    if (backupMicros != null
+        && source.expiryPausedAtMicros() == null
+        && isLonger(source.definition(), definition, editor.nowMicros)) {
+      redefined = redefined.withExpiryPausedAtMicros(backupMicros);
     }
-    return redefined.withRowsExpiredBefore(floorMicros);
+    return keepFloor(source, redefined, editor.nowMicros);
+  }
+
+  /**
+   * Returns {@code redefined}. If it has a lower retention floor, the writes that {@code source}
+   * had expired stay ignored: their tombstones are gone, so a replay would restore deleted rows.
+   */
+  private static SourceGeneration keepFloor(
+      SourceGeneration source, SourceGeneration redefined, long nowMicros) {
+    long floorMicros = source.getRetentionFloorMicros(nowMicros);
+    return redefined.getRetentionFloorMicros(nowMicros) >= floorMicros
+        ? redefined
+        : redefined.withRowsExpiredBefore(floorMicros);
+  }
+
+  private static boolean isLonger(SourceDefinition first, SourceDefinition second, long nowMicros) {
+    return first.computeRetentionFloorMicros(nowMicros)
+        < second.computeRetentionFloorMicros(nowMicros);
   }
 
   /**
    * Returns {@code source} with {@code retention} from {@code timeMicros} on, if that is longer.
-   * Its expiry resumes in either case.
    */
   static SourceGeneration lengthenRetention(
       SourceGeneration source, @Nullable Duration retention, long timeMicros) {
     SourceDefinition definition = source.definition().withRetention(retention);
-    return definition.computeRetentionFloorMicros(timeMicros)
-            < source.definition().computeRetentionFloorMicros(timeMicros)
-        ? redefineSource(source, definition, timeMicros)
-        : source.withExpiryPausedAtMicros(null);
+    return isLonger(definition, source.definition(), timeMicros)
+        ? keepFloor(source, source.withDefinition(definition), timeMicros)
+        : source;
+  }
+
+  /**
+   * Gives a generation whose expiry is paused the retention of its {@code successor}, if that is
+   * longer. The old cluster may have lengthened it first, which no apply of the successor repeats.
+   */
+  static void adoptRetention(CatalogEditor editor, int sourceId, SourceDefinition successor) {
+    SourceGeneration source = editor.image.sources.find(sourceId);
+    if (source != null
+        && source.expiryPausedAtMicros() != null
+        && source.definition().isEventSource() == successor.isEventSource()) {
+      SourceGeneration lengthened =
+          lengthenRetention(source, successor.retention(), editor.nowMicros);
+      recordChange(editor, lengthened);
+      editor.image.sources.put(lengthened);
+    }
   }
 
   /** Records a lengthened retention of a source that has been written. It precedes the change. */

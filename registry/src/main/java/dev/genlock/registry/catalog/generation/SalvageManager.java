@@ -268,7 +268,8 @@ public final class SalvageManager {
             editor.nowMicros,
             true,
             RestoreManager.getSourceNumberFloor(editor),
-            Math.max(lastViewNumber, RestoreManager.getViewNumberFloor(editor)) + SKIPPED_COUNT);
+            Math.max(lastViewNumber, RestoreManager.getViewNumberFloor(editor)) + SKIPPED_COUNT,
+            null);
   }
 
   /** Adds a gap that no load of the old cluster ends. */
