@@ -14,6 +14,6 @@
 
 **What files cannot tell.** A partial file that has an event in every `max_idle` since the last load counts as the next file.
 
-**Test.** `EventCoverageOracleTest` with `hasUnstatedLoads`, and `EventSourceTest.mergeLoadOfOneEventDoesNotAdvanceTheWatermarkOfALoadedSource` with the three tests after it.
+**Test.** `EventCoverageOracleTest.mergeLoadWithoutAPeriodCountsIfItContinuesTheHistoryAndHidesNoHole`, and `EventSourceTest.mergeLoadOfOneEventDoesNotAdvanceTheWatermarkOfALoadedSource` with the three tests after it.
 
 **Cost.** One field in the seal. Seals over HTTP and from 0.4.0 lack it, so they need `complete_since` if their newest events are over `max_idle` apart.

@@ -48,6 +48,8 @@ final class EventCoverageHistory extends DataVersionFixture {
   }
 
   int repairCount;
+  int continuingMergeCount;
+  int skippingMergeCount;
 
   private final Random random;
   private final Producer producer;
@@ -153,8 +155,11 @@ final class EventCoverageHistory extends DataVersionFixture {
             "stats", 1, 1, 1, asOf, getNow(), false, null, getTime(sinceHour)));
     mergedHours.set(sinceHour, hour);
     if (isContinued) {
+      continuingMergeCount++;
       reachedHour = hour;
       assertWatermarkIsCurrent();
+    } else if (sinceHour > reachedHour) {
+      skippingMergeCount++;
     }
   }
 
