@@ -1,5 +1,6 @@
 package dev.genlock.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovers every shard from the disk of a node that has missed entries. */
 class ForcedRecoveryTest {
@@ -125,12 +125,70 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "recovery-discards-intact-rows", withExceptions = AssertionError.class)
   void returningVotersKeepTheRowsThatTheRecoveryLost() {
     recoverFromOutdatedReplica(store -> store.crash(false, OUTAGE_NANOS));
 
+    assertThat(cluster.storeServers.subList(1, 3)).allMatch(ForcedRecoveryTest::hasLostRow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votersThatWereReplacedKeepTheRowsThatTheRecoveryLost(boolean isResharded) {
+    recoverFromOutdatedReplica(
+        store -> {
+          store.crash(false, 10 * OUTAGE_NANOS);
+          cluster.addStoreServer();
+        });
+    if (isResharded) {
+      fixture.callAdmin(new AdminRequest.PinKeyspace(1, new Keyspace.Pin(1, null)));
+    }
+    fixture.runForSeconds(60);
+    assertThat(cluster.getImage().rosters().size() == 1).isEqualTo(isResharded);
+
+    fixture.runForSeconds(120);
+
+    assertThat(cluster.storeServers.subList(1, 3))
+        .allMatch(store -> cluster.getImage().isLive(store.getHost().getName()))
+        .allMatch(ForcedRecoveryTest::hasLostRow);
+    assertTotalIs(500);
+  }
+
+  @Test
+  void onlyAnErasureAfterTheFailureDeletesTheLostRows() {
+    writeRows(10);
+    eraseAndPurge("5");
+    recoverFromOutdatedReplica(store -> store.crash(false, OUTAGE_NANOS));
+    SimulatedStoreServer store = cluster.storeServers.get(1);
+    store.crash(false, SECOND_NANOS);
+    fixture.runForSeconds(20);
+    assertThat(store).matches(ForcedRecoveryTest::hasLostRow);
+
+    eraseAndPurge("0");
+
+    assertThat(cluster.storeServers).noneMatch(ForcedRecoveryTest::hasLostRow);
+  }
+
+  @Test
+  @ExpectedToFail(value = "quarantine-yields-to-erasure", withExceptions = AssertionError.class)
+  void lostRowsOutlastTheErasureOfAnotherKey() {
+    recoverFromOutdatedReplica(store -> store.crash(false, OUTAGE_NANOS));
+
+    eraseAndPurge("5");
+
+    assertThat(cluster.storeServers).anyMatch(ForcedRecoveryTest::hasLostRow);
+  }
+
+  private void eraseAndPurge(String key) {
+    long epoch =
+        fixture.callAdmin(new AdminRequest.Erase(Map.of("customer", List.of(key)))).epoch();
+    fixture.runForSeconds(20);
+    assertThat(fixture.callAdmin(new AdminRequest.GetErasure(epoch)).state())
+        .isEqualTo(ErasureReply.State.PURGED);
+  }
+
+  private static boolean hasLostRow(SimulatedStoreServer store) {
     byte[] lostValue = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putDouble(29).array();
-    assertThat(cluster.storeServers.get(1).getDisk().listContents())
+    return store.getDisk().listContents().stream()
         .anyMatch(contents -> Bytes.indexOf(contents, lostValue) >= 0);
   }
 
@@ -188,7 +246,7 @@ class ForcedRecoveryTest {
     for (int total = 2; total < 30; total++) {
       writeTotal(total);
     }
-    stores.subList(1, 3).forEach(interruptStore);
+    List.copyOf(stores.subList(1, 3)).forEach(interruptStore);
     stores.getFirst().start();
     fixture.runForSeconds(10);
     for (int shardId : cluster.getImage().rosters().keySet()) {

@@ -41,6 +41,7 @@ public final class SimulatedDisk {
   private final int maxLogLength;
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
   private final SortedMap<Long, List<byte @Nullable []>> rowFiles = new TreeMap<>();
+  private final List<QuarantinedShard> quarantinedShards = new ArrayList<>();
   private final List<SimulatedRowFiles> openRowFiles = new ArrayList<>();
   private @Nullable Handle newestHandle;
   private @Nullable String clusterId;
@@ -61,7 +62,17 @@ public final class SimulatedDisk {
     long getLastIndex() {
       return entries.isEmpty() ? (checkpoint == null ? 0 : checkpoint.index) : entries.lastKey();
     }
+
+    List<byte[]> listContents() {
+      List<byte[]> contents = new ArrayList<>(entries.values());
+      contents.addAll(checkpoint == null ? List.of() : checkpoint.chunks);
+      return contents;
+    }
   }
+
+  private record QuarantinedShard(long erasedEpoch, List<byte[]> contents) {}
+
+  private record Purge(long erasureEpoch, Runnable onPurged) {}
 
   private record Change(Runnable persist, Runnable onDurable) {}
 
@@ -88,6 +99,7 @@ public final class SimulatedDisk {
     SimulatedDisk copy = new SimulatedDisk(scheduler, diskId, maxSyncNanos, maxLogLength);
     copy.shards.putAll(shards);
     copy.rowFiles.putAll(rowFiles);
+    copy.quarantinedShards.addAll(quarantinedShards);
     copy.clusterId = clusterId;
     return copy;
   }
@@ -95,10 +107,8 @@ public final class SimulatedDisk {
   /** Returns every durable entry and checkpoint chunk, and every block of a row file. */
   public List<byte[]> listContents() {
     List<byte[]> contents = new ArrayList<>();
-    for (ShardState shard : shards.values()) {
-      contents.addAll(shard.entries.values());
-      contents.addAll(shard.checkpoint == null ? List.of() : shard.checkpoint.chunks);
-    }
+    shards.values().forEach(shard -> contents.addAll(shard.listContents()));
+    quarantinedShards.forEach(shard -> contents.addAll(shard.contents));
     Stream.concat(
             rowFiles.values().stream(),
             openRowFiles.stream().flatMap(files -> files.getTemporaryFiles().stream()))
@@ -247,7 +257,7 @@ public final class SimulatedDisk {
     private final Map<Integer, Long> purgeIndexes = new HashMap<>();
 
     /** The callbacks of the running purge, and of those that follow it. */
-    private final ArrayDeque<Runnable> purges = new ArrayDeque<>();
+    private final ArrayDeque<Purge> purges = new ArrayDeque<>();
 
     Handle(SimulatedLoop loop, IntFunction<SimulatedLoop> getShardLoop) {
       this.getShardLoop = getShardLoop;
@@ -390,8 +400,8 @@ public final class SimulatedDisk {
     public void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {}
 
     @Override
-    public void purge(Runnable onPurged) {
-      purges.add(onPurged);
+    public void purge(long erasureEpoch, Runnable onPurged) {
+      purges.add(new Purge(erasureEpoch, onPurged));
       if (purges.size() == 1) {
         startPurge();
       }
@@ -418,7 +428,9 @@ public final class SimulatedDisk {
                       && getShard(last.getKey()).entries.floorKey(last.getValue()) == null);
       if (!purges.isEmpty() && purgeIndexes.isEmpty()) {
         scheduler.incrementCounter("disk.purged");
-        loop.execute(purges.remove());
+        Purge purge = purges.remove();
+        quarantinedShards.removeIf(shard -> shard.erasedEpoch < purge.erasureEpoch);
+        loop.execute(purge.onPurged);
         if (!purges.isEmpty()) {
           startPurge();
         }
@@ -431,6 +443,27 @@ public final class SimulatedDisk {
       writers.remove(shardId);
       submitChange(
           WriteFault.Kind.DELETION, shardId, new Change(() -> shards.remove(shardId), onDurable));
+    }
+
+    @Override
+    public void quarantineShard(Quarantine quarantine, Runnable onDurable) {
+      scheduler.incrementCounter("disk.shard_quarantined");
+      int shardId = quarantine.shardId();
+      writers.remove(shardId);
+      Runnable copy =
+          () -> {
+            List<byte[]> contents = getShard(shardId).listContents();
+            for (long fileId : quarantine.rowFileIds()) {
+              rowFiles.getOrDefault(fileId, List.of()).stream()
+                  .filter(Objects::nonNull)
+                  .forEach(contents::add);
+            }
+            quarantinedShards.add(new QuarantinedShard(quarantine.erasedEpoch(), contents));
+          };
+      submitChange(
+          WriteFault.Kind.DELETION,
+          shardId,
+          new Change(copy, () -> deleteShard(shardId, onDurable)));
     }
 
     @Override

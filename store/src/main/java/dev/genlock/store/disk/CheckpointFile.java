@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
  * A checkpoint file while the checkpoint thread writes it. It counts only once the log names it.
  */
 final class CheckpointFile {
-  /** Small syncs keep the log's sync from queueing behind one large writeback. */
-  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
-
   private final DataDirectory directory;
   private final long fileId;
   private final ByteBuffer sharedBuffer;
@@ -22,12 +19,7 @@ final class CheckpointFile {
   }
 
   void writeRecord(DiskRecord record) {
-    RecordFileWriter output = getWriter();
-    output.writeRecord(record);
-    output.flush();
-    if (output.getUnsyncedSize() >= SYNC_INTERVAL_BYTES) {
-      output.sync();
-    }
+    getWriter().writeThrough(record);
   }
 
   /** Makes the file and its directory entry durable. */

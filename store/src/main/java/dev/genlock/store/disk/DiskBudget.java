@@ -27,7 +27,7 @@ public final class DiskBudget {
   private static final int CAPACITY_WINDOW_TICKS = 100;
 
   private static final int MIN_RESERVE_SEGMENTS = 2;
-  private static final int MAX_RESERVE_SEGMENTS = 6;
+  static final int MAX_RESERVE_SEGMENTS = 6;
 
   private final String nodeId;
   private final ShardDisk disk;

@@ -71,6 +71,8 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   /** The position at which the newest purge began. */
   private long purgePosition;
 
+  private volatile long purgeErasureEpoch;
+
   /** The purges that wait for the log to start at {@link #purgePosition}. */
   private final List<Runnable> purgeCallbacks = new ArrayList<>();
 
@@ -357,7 +359,8 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public synchronized void purge(Runnable newOnPurged) {
+  public synchronized void purge(long erasureEpoch, Runnable newOnPurged) {
+    purgeErasureEpoch = Math.max(purgeErasureEpoch, erasureEpoch);
     purgePosition = index.getEndPosition();
     purgeCallbacks.add(newOnPurged);
     startSegment();
@@ -365,14 +368,33 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   @Override
   public synchronized void deleteShard(int shardId, Runnable onDurable) {
-    PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
-    if (checkpoint != null) {
-      checkpoint.discard();
-    }
+    discardPendingCheckpoint(shardId);
     if (index.findShard(shardId) != null) {
       replaceCheckpoint(new DiskRecord(RecordType.DELETE, shardId, 0, new byte[0]));
     }
     log.notifyWhenDurable(bindToShard(shardId, onDurable));
+  }
+
+  @Override
+  public synchronized void quarantineShard(Quarantine quarantine, Runnable onDurable) {
+    int shardId = quarantine.shardId();
+    discardPendingCheckpoint(shardId);
+    QuarantinedReplica replica = new QuarantinedReplica(directory, index, quarantine);
+    Runnable copy =
+        () -> {
+          if (!closed) {
+            replica.writeCopy(checkpointBuffer, DiskBudget.MAX_RESERVE_SEGMENTS * segmentWeight);
+            runCallback(bindToShard(shardId, () -> deleteShard(shardId, onDurable)));
+          }
+        };
+    log.notifyWhenDurable(() -> runInBackground(checkpointThread, copy));
+  }
+
+  private void discardPendingCheckpoint(int shardId) {
+    PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
+    if (checkpoint != null) {
+      checkpoint.discard();
+    }
   }
 
   /**
@@ -500,6 +522,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
         DurableFiles.deleteTree(path);
       }
     }
+    QuarantinedReplica.deleteCopies(nodeDirectory, purgeErasureEpoch);
     DurableFiles.syncPath(nodeDirectory);
   }
 

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** File operations that survive a power loss once they return, unless stated otherwise. */
 final class DurableFiles {
+  /** Small syncs keep the log's sync from queueing behind one large writeback. */
+  static final long SYNC_INTERVAL_BYTES = 1 << 20;
+
   private static final long DELETION_STEP_BYTES = 2 << 20;
 
   private DurableFiles() {}
@@ -74,7 +77,20 @@ final class DurableFiles {
     renamePath(temporaryFile, file);
   }
 
-  /** Renames {@code source} within its directory. */
+  /** Creates {@code target} and syncs its content, but not its directory entry. */
+  static void copyFile(Path source, Path target) {
+    try (FileChannel input = FileChannel.open(source);
+        FileChannel output =
+            FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      while (input.transferTo(output.position(), SYNC_INTERVAL_BYTES, output) > 0) {
+        output.force(false);
+      }
+    } catch (IOException e) {
+      throw DiskException.forScratchFile(target, e);
+    }
+  }
+
+  /** Renames {@code source} within its file system, and syncs the directory of {@code target}. */
   static void renamePath(Path source, Path target) {
     try {
       Files.move(source, target, ATOMIC_MOVE);

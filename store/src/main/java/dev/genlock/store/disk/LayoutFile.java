@@ -30,6 +30,13 @@ final class LayoutFile {
     writeBody(directory, POSITION_NAME, MessageCodec.encodeVersioned(POSITION_FORMAT, position));
   }
 
+  static void copyLayout(DataDirectory source, DataDirectory target) {
+    byte[] body = readBody(source, NAME);
+    if (body != null) {
+      writeBody(target, NAME, body);
+    }
+  }
+
   private static void writeBody(DataDirectory directory, String name, byte[] body) {
     DurableFiles.replaceFile(
         directory.getPath().resolve(name),

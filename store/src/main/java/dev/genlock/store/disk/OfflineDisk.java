@@ -39,6 +39,11 @@ public final class OfflineDisk implements AutoCloseable {
     return directory.getPath().resolveSibling(".");
   }
 
+  /** Returns whether this is a copy of {@link ShardDisk#quarantineShard}. */
+  public boolean isQuarantinedReplica() {
+    return QuarantinedReplica.isCopy(getPath());
+  }
+
   public String getDiskId() {
     return directory.getDiskId();
   }

@@ -40,6 +40,15 @@ final class RecordFileWriter implements AutoCloseable {
     size += record.getSize();
   }
 
+  /** Writes and flushes {@code record}, and syncs at the interval of background work. */
+  void writeThrough(DiskRecord record) {
+    writeRecord(record);
+    flush();
+    if (getUnsyncedSize() >= DurableFiles.SYNC_INTERVAL_BYTES) {
+      sync();
+    }
+  }
+
   void flush() {
     buffer.flip();
     try {

@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import static dev.genlock.store.disk.DurableFiles.SYNC_INTERVAL_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -43,10 +44,7 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
   private static final String SUFFIX = ".rows";
 
   /** Releases before 0.4.0 kept their scratch files under this name too. */
-  private static final String TEMPORARY_DIRECTORY = "archives";
-
-  /** Small syncs keep the log's sync from queueing behind one large writeback. */
-  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
+  static final String TEMPORARY_DIRECTORY = "archives";
 
   private static final int MAX_CONCURRENT_SYNC_COUNT = 16;
   private static final int READ_AHEAD_BLOCK_COUNT = 8;
@@ -323,7 +321,7 @@ public final class RowFileDirectory implements RowFileIo, AutoCloseable {
         .toList();
   }
 
-  private static String formatName(long fileId) {
+  static String formatName(long fileId) {
     return HexFormat.of().toHexDigits(fileId) + SUFFIX;
   }
 

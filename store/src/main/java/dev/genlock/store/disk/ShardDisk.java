@@ -72,15 +72,31 @@ public interface ShardDisk {
    * Removes the bytes of every entry appended before this call, of the checkpoints that precede
    * such an entry, and of all data that was deleted, replaced or quarantined before it. Meanwhile
    * {@link #listShardsToCheckpoint} returns the shards that have such entries, and the purge ends
-   * only once checkpoints have replaced them. {@code onPurged} runs on the node loop.
+   * only once checkpoints have replaced them. {@code onPurged} runs on the node loop. A copy of
+   * {@link #quarantineShard} stays if it already follows the erasure of {@code erasureEpoch}.
    */
-  void purge(Runnable onPurged);
+  void purge(long erasureEpoch, Runnable onPurged);
 
   /**
    * Deletes a shard, together with any checkpoint in progress or finishing, whose writer must not
    * be used again. A later append at index 1 or a checkpoint starts the shard again.
    */
   void deleteShard(int shardId, Runnable onDurable);
+
+  /**
+   * As {@link #deleteShard}, but first copies the shard for a salvage if the disk has room. Neither
+   * the shard nor its row files may change before {@code onDurable}.
+   */
+  void quarantineShard(Quarantine quarantine, Runnable onDurable);
+
+  /**
+   * A replica to copy.
+   *
+   * @param erasedEpoch no file of the replica holds a row of an erasure up to this epoch
+   * @param rowFileIds includes every file to which its checkpoint or entries refer
+   */
+  record Quarantine(
+      int shardId, long lastTerm, long lastIndex, long erasedEpoch, List<Long> rowFileIds) {}
 
   /** A checkpoint in progress. A crash before {@link #finish} completes keeps the old state. */
   interface CheckpointWriter {

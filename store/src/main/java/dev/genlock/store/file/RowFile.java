@@ -89,6 +89,10 @@ public final class RowFile {
     return hasUnusedRows;
   }
 
+  public long getId() {
+    return id;
+  }
+
   public int getBlockCount() {
     return blocks.size();
   }

@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import java.util.stream.Stream;
 import dev.genlock.store.file.RowFile;
 import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.state.EntryRecord;
@@ -121,6 +122,13 @@ final class EntryStore {
   /** Releases the files of the entries that the durable checkpoint at {@code index} replaces. */
   void handleCheckpoint(long index) {
     releaseFiles(removeBlocks(blocksByIndex.headMap(index, true).values()));
+  }
+
+  /** Returns the files to which an entry on the disk may refer. */
+  Stream<RowFile> streamFiles() {
+    return Stream.concat(blocksByIndex.values().stream(), discardedBlocks.stream())
+        .flatMap(List::stream)
+        .map(StagedBlock::file);
   }
 
   /** Forgets all entries. The result releases their files once the shard's deletion is durable. */

@@ -60,6 +60,7 @@ final class Purger {
       isActive = true;
       // Each checkpoint releases the files that it replaces.
       disk.purge(
+          roundEpoch,
           () -> loop.execute(() -> archives.getFiles().commitFiles(List.of(), this::finishRound)));
     }
   }

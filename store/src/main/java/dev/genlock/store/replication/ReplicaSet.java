@@ -29,6 +29,10 @@ public final class ReplicaSet {
   /** By shard id, the epoch whose layout must be saved before the shard leaves this disk. */
   private final Map<Integer, Long> deletionEpochs = new TreeMap<>();
 
+  /** The shards that have no replica until the disk has copied and deleted the former one. */
+  private final Set<Integer> quarantinedShardIds = new TreeSet<>();
+
+  private long previousImageEpoch;
   private Set<String> suspects = Set.of();
   private long backfillingTableBytes = -1;
   private boolean hasImage;
@@ -176,6 +180,7 @@ public final class ReplicaSet {
     for (int shardId : shardIds) {
       updateReplica(shardId, image.rosters().get(shardId));
     }
+    previousImageEpoch = image.epoch();
   }
 
   public void receive(Roster.Reader sender, PeerMessage message) {
@@ -203,6 +208,10 @@ public final class ReplicaSet {
       if (mayServe(roster) || !sender.nodeId().equals(roster.primary())) {
         return;
       }
+      if (mayHoldLostWrites(replica, roster)) {
+        quarantine(replica);
+        return;
+      }
       ReplicaKind kind = replica.getLog().getKind();
       remove(roster.shardId());
       replica = getOrCreate(roster.shardId(), kind);
@@ -221,27 +230,41 @@ public final class ReplicaSet {
       replica.tick(newSuspects);
     }
     suspects = newSuspects;
-    context.purger.tick(replicas.values(), newestErasureEpoch);
+    if (quarantinedShardIds.isEmpty()) {
+      context.purger.tick(replicas.values(), newestErasureEpoch);
+    }
     checkpointer.tick();
   }
 
   private void updateReplica(int shardId, @Nullable Roster roster) {
     Long deletionEpoch = deletionEpochs.remove(shardId);
+    if (quarantinedShardIds.contains(shardId)) {
+      return;
+    }
+    ShardReplica current = replicas.get(shardId);
     if (roster == null) {
-      remove(shardId);
+      if (current != null && mayHaveMissedRecovery(current)) {
+        quarantine(current);
+      } else {
+        remove(shardId);
+      }
       return;
     }
     Roster.Reader self = context.session.getSelf();
     boolean needsDisk =
         roster.findVoter(self.nodeId()) != null || roster.target().voters().contains(self.nodeId());
     boolean mayServe = mayServe(roster);
-    ShardReplica current = replicas.get(shardId);
     if (!needsDisk && current != null && current.getLog().hasDisk()) {
       // A salvage must find the voters that have replaced this one.
       long epoch = Objects.requireNonNullElse(deletionEpoch, context.session.getImage().epoch());
-      if (!context.session.getSavedLayout().ensureSaved(epoch)) {
+      boolean needsQuarantine = mayHoldLostWrites(current, roster);
+      if (!context.session.getSavedLayout().ensureSaved(epoch) || (needsQuarantine && mayServe)) {
         deletionEpochs.put(shardId, epoch);
         current.updateRoster(roster);
+        return;
+      }
+      if (needsQuarantine) {
+        quarantine(current);
         return;
       }
     }
@@ -276,6 +299,47 @@ public final class ReplicaSet {
     if (!needsDisk && replica.getLog().hasDisk()) {
       replica.dropDisk();
     }
+  }
+
+  /** Returns whether the replica's disk has a log from before the shard's last forced recovery. */
+  private static boolean mayHoldLostWrites(ShardReplica replica, Roster roster) {
+    Roster.RecoveryStart start = roster.recoveryStart();
+    return start != null && hasSavedLog(replica) && replica.getLog().getLastTerm() < start.term();
+  }
+
+  /** As {@link #mayHoldLostWrites} for a shard that a reshard has replaced. */
+  private boolean mayHaveMissedRecovery(ShardReplica replica) {
+    Roster lastRoster = replica.findRoster();
+    if (lastRoster != null && mayHoldLostWrites(replica, lastRoster)) {
+      return true;
+    }
+    return hasSavedLog(replica)
+        && context.session.getImage().keyspaces().values().stream()
+            .filter(keyspace -> keyspace.forcedRecoveryEpoch() > previousImageEpoch)
+            .anyMatch(keyspace -> holdsSourceOf(replica, keyspace.id()));
+  }
+
+  private boolean holdsSourceOf(ShardReplica replica, int keyspaceId) {
+    return context.session.getImage().sources().values().stream()
+        .filter(source -> source.keyspaceId() == keyspaceId)
+        .anyMatch(source -> replica.getState().findTable(source.id()) != null);
+  }
+
+  private static boolean hasSavedLog(ShardReplica replica) {
+    return replica.getLog().hasDisk() && replica.getLog().getLastIndex() > 0;
+  }
+
+  private void quarantine(ShardReplica replica) {
+    int shardId = replica.getState().getShardId();
+    quarantinedShardIds.add(shardId);
+    replica
+        .getLog()
+        .quarantine(
+            () -> {
+              quarantinedShardIds.remove(shardId);
+              updateReplica(shardId, context.session.getImage().rosters().get(shardId));
+            });
+    remove(shardId);
   }
 
   /** The first chunk of a snapshot deletes the replica's rows. */

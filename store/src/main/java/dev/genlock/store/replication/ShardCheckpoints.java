@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import java.util.stream.Stream;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.file.RowFile;
 import dev.genlock.store.state.CheckpointContent;
@@ -30,6 +31,9 @@ final class ShardCheckpoints {
 
   private long entryBytes;
 
+  /** The {@link CheckpointHeader#erasedEpoch} of the durable checkpoint. */
+  private long durableErasedEpoch;
+
   /** The state's {@link ShardState#getVersionChangeBytes} when the checkpoint began. */
   private long versionChangeBytes;
 
@@ -37,7 +41,7 @@ final class ShardCheckpoints {
   private boolean hasOldFormat;
 
   private record Pending(
-      long index, ShardDisk.CheckpointWriter writer, CheckpointContent content) {}
+      CheckpointHeader header, ShardDisk.CheckpointWriter writer, CheckpointContent content) {}
 
   ShardCheckpoints(ShardState state, EntryStore entries, ReplicaContext context) {
     this.entries = entries;
@@ -47,6 +51,7 @@ final class ShardCheckpoints {
 
   void recoverHeader(CheckpointHeader header) {
     hasOldFormat = !header.mayReferToFiles();
+    durableErasedEpoch = header.erasedEpoch();
     state.restore(header);
   }
 
@@ -101,7 +106,7 @@ final class ShardCheckpoints {
     hasOldFormat = false;
     pending =
         new Pending(
-            header.index(),
+            header,
             context.disk.beginCheckpoint(state.getShardId(), header.index(), header.encode()),
             new CheckpointContent());
     return pending.content;
@@ -130,7 +135,8 @@ final class ShardCheckpoints {
     Runnable replaceContent =
         () -> {
           durableContent.releaseFiles();
-          entries.handleCheckpoint(current.index);
+          entries.handleCheckpoint(current.header.index());
+          durableErasedEpoch = current.header.erasedEpoch();
           durableContent = current.content;
           pending = null;
           onDurable.run();
@@ -152,17 +158,46 @@ final class ShardCheckpoints {
 
   /** Deletes the shard from the disk, and then its files. */
   void deleteShard() {
-    List<CheckpointContent> contents =
-        pending == null ? List.of(durableContent) : List.of(durableContent, pending.content);
+    context.disk.deleteShard(state.getShardId(), forgetContents());
+  }
+
+  /** As {@link #deleteShard}, after {@link ShardDisk#quarantineShard} has copied the shard. */
+  void quarantineShard(long lastTerm, long lastIndex, Runnable onDeleted) {
+    List<Long> fileIds =
+        Stream.concat(
+                listContents().stream().flatMap(content -> content.getFiles().stream()),
+                entries.streamFiles())
+            .map(RowFile::getId)
+            .distinct()
+            .toList();
+    ShardDisk.Quarantine quarantine =
+        new ShardDisk.Quarantine(
+            state.getShardId(), lastTerm, lastIndex, durableErasedEpoch, fileIds);
+    context.purger.recordWrite(durableErasedEpoch);
+    Runnable releaseFiles = forgetContents();
+    context.disk.quarantineShard(
+        quarantine,
+        () -> {
+          releaseFiles.run();
+          onDeleted.run();
+        });
+  }
+
+  private List<CheckpointContent> listContents() {
+    return pending == null ? List.of(durableContent) : List.of(durableContent, pending.content);
+  }
+
+  /** The result releases the files once the shard's deletion is durable. */
+  private Runnable forgetContents() {
+    List<CheckpointContent> contents = listContents();
+    durableErasedEpoch = 0;
     durableContent = new CheckpointContent();
     pending = null;
     Runnable releaseEntryFiles = entries.deleteEntries();
-    context.disk.deleteShard(
-        state.getShardId(),
-        () -> {
-          contents.forEach(CheckpointContent::releaseFiles);
-          releaseEntryFiles.run();
-        });
+    return () -> {
+      contents.forEach(CheckpointContent::releaseFiles);
+      releaseEntryFiles.run();
+    };
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -298,6 +298,12 @@ final class ShardLog {
     state.dropArchives();
   }
 
+  /** Moves a voter's log from the disk to a quarantine. The replica must be closed next. */
+  void quarantine(Runnable onDeleted) {
+    checkpoints.quarantineShard(getLastTerm(), getLastIndex(), onDeleted);
+    kind = ReplicaKind.CACHE;
+  }
+
   private void deleteFromDisk() {
     diskVersion++;
     needsFirstCheckpoint = false;

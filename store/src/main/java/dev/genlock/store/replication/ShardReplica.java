@@ -263,6 +263,11 @@ public final class ShardReplica {
     return Objects.requireNonNull(roster);
   }
 
+  /** Returns null before the first image. */
+  @Nullable Roster findRoster() {
+    return roster;
+  }
+
   long getRosterVersion() {
     return getRoster().version();
   }

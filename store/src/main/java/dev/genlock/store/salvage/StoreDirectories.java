@@ -39,6 +39,9 @@ import java.util.stream.Collectors;
  * entries applied. That log holds every acknowledged write if the directories include a member of
  * every majority of the shard's voters. Replicas are never merged, because an outdated one can hold
  * rows that were erased or replaced since.
+ *
+ * <p>The directories may instead all be quarantined replicas. No roster names their disks, and a
+ * reshard may have replaced their shards, so every log counts, and every shard is incomplete.
  */
 public final class StoreDirectories implements AutoCloseable {
   private static final Comparator<LogEnd> LOG_ORDER =
@@ -74,6 +77,12 @@ public final class StoreDirectories implements AutoCloseable {
   private void addDirectory(Path path, String clusterId) {
     OfflineDisk disk = OfflineDisk.open(path);
     disks.add(disk);
+    if (disk.isQuarantinedReplica() != hasQuarantinedReplicas()) {
+      throw GenlockException.invalidArgument(
+          ("only one of %s and %s is a quarantined replica; salvage the quarantine-shard-*"
+                  + " directories without those of the store nodes")
+              .formatted(disks.getFirst().getPath().normalize(), path));
+    }
     if (!clusterId.equals(disk.getClusterId())) {
       throw GenlockException.invalidArgument(
           "%s belongs to cluster %s, but the catalog to cluster %s"
@@ -101,6 +110,10 @@ public final class StoreDirectories implements AutoCloseable {
         (shardId, end) -> logsByShardId.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(end));
   }
 
+  private boolean hasQuarantinedReplicas() {
+    return !disks.isEmpty() && disks.getFirst().isQuarantinedReplica();
+  }
+
   /** Returns the position of each directory, by its path. */
   public Map<Path, RegistryPosition> getRegistryPositions() {
     return Collections.unmodifiableMap(positionsByPath);
@@ -117,6 +130,7 @@ public final class StoreDirectories implements AutoCloseable {
             shardId -> {
               Roster roster = image.rosters().get(shardId);
               return roster == null
+                  || hasQuarantinedReplicas()
                   || roster.voters().size() - listVoterLogs(image, shardId).size()
                       >= roster.getMajority();
             })
@@ -134,6 +148,9 @@ public final class StoreDirectories implements AutoCloseable {
   private List<LogEnd> listVoterLogs(ClusterImage image, int shardId) {
     Roster roster = image.rosters().get(shardId);
     List<LogEnd> logs = logsByShardId.getOrDefault(shardId, List.of());
+    if (hasQuarantinedReplicas()) {
+      return logs;
+    }
     return roster == null
         ? List.of()
         : roster.voters().stream()
@@ -215,8 +232,11 @@ public final class StoreDirectories implements AutoCloseable {
     }
   }
 
-  private static Set<Integer> listServingShards(ClusterImage image) {
+  private Set<Integer> listServingShards(ClusterImage image) {
     Set<Integer> shardIds = new TreeSet<>();
+    if (hasQuarantinedReplicas()) {
+      shardIds.addAll(logsByShardId.keySet());
+    }
     image.keyspaces().values().stream().map(Keyspace::shardIds).forEach(shardIds::addAll);
     return shardIds;
   }

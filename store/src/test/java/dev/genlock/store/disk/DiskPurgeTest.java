@@ -25,6 +25,40 @@ class DiskPurgeTest {
   private final AtomicBoolean isPurged = new AtomicBoolean();
 
   @Test
+  void quarantinedShardStaysUntilALaterErasure() throws IOException {
+    Path copy = directory.resolve("quarantine-shard-1-term-2-index-3");
+    String rowFile = "data/" + RowFileDirectory.formatName(7);
+    try (DiskFixture fixture = new DiskFixture(directory)) {
+      fixture.appendEntry(1, 1, "replaced");
+      fixture.writeCheckpoint(1, 1, "header", "first", "second");
+      fixture.appendEntry(1, 2, "kept");
+      fixture.appendEntry(2, 1, "other");
+      fixture.appendEntry(1, 3, SECRET);
+      fixture.disk.beginCheckpoint(1, 2, encodeText("unfinished"));
+      Files.write(directory.resolve(rowFile), new byte[3 << 20]);
+
+      ShardDisk.Quarantine quarantine = new ShardDisk.Quarantine(1, 2, 3, 5, List.of(7L, 8L));
+      fixture.awaitCallback(onDurable -> fixture.disk.quarantineShard(quarantine, onDurable));
+    }
+    assertThat(recoverState(directory)).isEqualTo(Map.of(2, List.of("1 other")));
+    assertThat(copy.resolve(rowFile)).hasSameBinaryContentAs(directory.resolve(rowFile));
+    assertThat(recoverState(copy))
+        .isEqualTo(
+            Map.of(
+                1,
+                List.of(
+                    "checkpoint 1 header", "chunk first", "chunk second", "2 kept", "3 " + SECRET)));
+
+    try (DiskFixture fixture = new DiskFixture(directory)) {
+      fixture.writeCheckpoint(2, 1, "other");
+      fixture.awaitCallback(onPurged -> fixture.disk.purge(5, onPurged));
+      assertThat(copy).exists();
+      fixture.awaitCallback(onPurged -> fixture.disk.purge(6, onPurged));
+    }
+    assertThat(findFiles(directory, SECRET)).isEmpty();
+  }
+
+  @Test
   void removesOldBytesFromEveryKindOfFile() throws IOException {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       fixture.appendEntry(1, 1, SECRET);
@@ -41,7 +75,7 @@ class DiskPurgeTest {
       assertThat(findFiles(directory, SECRET).toString())
           .contains(".log", ".spare", ".checkpoint", "quarantine-1");
 
-      fixture.disk.purge(() -> isPurged.set(true));
+      fixture.disk.purge(1, () -> isPurged.set(true));
       assertThat(fixture.disk.listShardsToCheckpoint()).containsExactly(1, 3);
       fixture.appendEntry(1, LAST_INDEX + 1, "new");
       fixture.writeCheckpoint(1, LAST_INDEX, "first");
@@ -64,7 +98,7 @@ class DiskPurgeTest {
       fixture.appendEntry(1, 1, SECRET);
       ShardDisk.CheckpointWriter writer = fixture.disk.beginCheckpoint(1, 1, encodeText(SECRET));
       fixture.appendEntry(1, 2, "remove " + SECRET);
-      fixture.disk.purge(() -> isPurged.set(true));
+      fixture.disk.purge(1, () -> isPurged.set(true));
       fixture.awaitCallback(onDurable -> writer.finish(0, onDurable));
 
       assertThat(fixture.disk.listShardsToCheckpoint()).containsExactly(1);
@@ -77,8 +111,8 @@ class DiskPurgeTest {
   @Test
   void endsAtOnceOnAnEmptyDisk() {
     try (DiskFixture fixture = new DiskFixture(directory)) {
-      fixture.awaitCallback(fixture.disk::purge);
-      fixture.awaitCallback(fixture.disk::purge);
+      fixture.awaitCallback(onPurged -> fixture.disk.purge(1, onPurged));
+      fixture.awaitCallback(onPurged -> fixture.disk.purge(1, onPurged));
       fixture.appendEntry(1, 1, "entry");
     }
     assertThat(recoverState(directory)).isEqualTo(Map.of(1, List.of("1 entry")));
@@ -89,14 +123,14 @@ class DiskPurgeTest {
   void purgeAfterARestartFinishesAnInterruptedOne(int stepCount) {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       writeSecrets(fixture);
-      fixture.disk.purge(() -> {});
+      fixture.disk.purge(1, () -> {});
       fixture.disk.beginCheckpoint(1, LAST_INDEX, encodeText("header")).finish(0, () -> {});
       for (int step = 0; step < stepCount; step++) {
         fixture.runStep();
       }
     }
     try (DiskFixture fixture = new DiskFixture(directory)) {
-      fixture.disk.purge(() -> isPurged.set(true));
+      fixture.disk.purge(1, () -> isPurged.set(true));
       if (!fixture.disk.listShardsToCheckpoint().isEmpty()) {
         fixture.writeCheckpoint(1, LAST_INDEX, "header");
       }
