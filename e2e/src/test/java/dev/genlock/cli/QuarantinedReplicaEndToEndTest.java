@@ -58,7 +58,9 @@ class QuarantinedReplicaEndToEndTest {
       paths.filter(path -> path.toString().contains("quarantine-shard-")).forEach(command::add);
     }
 
-    assertThat(CommandResult.runCommand(Stream.concat(command.stream(), Stream.of(store)).toArray()).stderr())
+    assertThat(
+            CommandResult.runCommand(Stream.concat(command.stream(), Stream.of(store)).toArray())
+                .stderr())
         .contains("without those of the store nodes");
     CommandResult.runCommand(command.toArray()).assertSuccess();
 
@@ -83,7 +85,8 @@ class QuarantinedReplicaEndToEndTest {
                 .mapToObj(key -> TestCluster.formatRow(key, time, value))
                 .toList());
     (replaces
-            ? cluster.runWhenAvailable("load", "prep_stats@1", file, "--mode=replace", "--as-of=" + time)
+            ? cluster.runWhenAvailable(
+                "load", "prep_stats@1", file, "--mode=replace", "--as-of=" + time)
             : cluster.runWhenAvailable("load", "prep_stats@1", file, "--mode=merge"))
         .assertSuccess();
   }

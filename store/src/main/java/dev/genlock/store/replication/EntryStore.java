@@ -1,6 +1,5 @@
 package dev.genlock.store.replication;
 
-import java.util.stream.Stream;
 import dev.genlock.store.file.RowFile;
 import dev.genlock.store.file.RowFileIo;
 import dev.genlock.store.state.EntryRecord;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The log entries on a voter's disk. An entry's staged rows go to row files first, and its {@link

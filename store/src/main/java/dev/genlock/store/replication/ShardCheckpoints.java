@@ -1,6 +1,5 @@
 package dev.genlock.store.replication;
 
-import java.util.stream.Stream;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.file.RowFile;
 import dev.genlock.store.state.CheckpointContent;
@@ -9,6 +8,7 @@ import dev.genlock.store.state.FileChunks;
 import dev.genlock.store.state.ShardState;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

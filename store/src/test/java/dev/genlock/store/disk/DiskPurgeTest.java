@@ -47,7 +47,11 @@ class DiskPurgeTest {
             Map.of(
                 1,
                 List.of(
-                    "checkpoint 1 header", "chunk first", "chunk second", "2 kept", "3 " + SECRET)));
+                    "checkpoint 1 header",
+                    "chunk first",
+                    "chunk second",
+                    "2 kept",
+                    "3 " + SECRET)));
 
     try (DiskFixture fixture = new DiskFixture(directory)) {
       fixture.writeCheckpoint(2, 1, "other");
