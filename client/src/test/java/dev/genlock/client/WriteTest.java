@@ -20,6 +20,7 @@ import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.transport.Connection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteTest extends ClientFixture {
   private final List<AdminRequest.CheckpointWriter> checkpoints = new ArrayList<>();
@@ -324,6 +327,34 @@ class WriteTest extends ClientFixture {
     loop.runForMillis(1);
 
     assertThat(write).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsMessagesInTheirOrder(boolean isConnectionClosed) {
+    SourceWriter writer = openWriter();
+    Keyspace keyspace = cluster.keyspaces.get(FakeCluster.INT64_KEYSPACE);
+    List<Long> keys =
+        LongStream.range(0, 100)
+            .filter(key -> keyspace.getShardId(KeyHash.computeInt64(key)) == 1)
+            .limit(5)
+            .boxed()
+            .toList();
+    getNode("a").silent = true;
+    for (long key : keys) {
+      assertThat(writer.writeAsync(List.of(createRow(key, 0)))).isNotDone();
+      loop.runForMillis(50);
+    }
+
+    if (isConnectionClosed) {
+      List.copyOf(getNode("a").connections).forEach(Connection::close);
+      loop.runForMillis(5);
+    }
+    cluster.setReaders(1, "b");
+    cluster.publish();
+    loop.runForMillis(3000);
+
+    assertThat(listSavedKeys("b")).isEqualTo(keys);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.genlock.protocol.serving.ClientRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ public final class ShardWriteQueue {
   private long attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
 
   private long nextMessageNumber;
+  private long nextSequence;
   private long progressNanos;
   private int unflushedBytes;
   private boolean backingOff;
@@ -72,6 +74,7 @@ public final class ShardWriteQueue {
   /** Queues a fragment, which the caller may go on filling until it returns to the loop. */
   void add(WriteDispatcher.Fragment fragment) {
     unflushedBytes += queue.isEmpty() ? 0 : queue.getLast().rows.size();
+    fragment.sequence = nextSequence++;
     queue.add(fragment);
     if (key.mode().isBulk() || unflushedBytes >= MAX_MESSAGE_BYTES / 2) {
       scheduleFlush();
@@ -268,9 +271,16 @@ public final class ShardWriteQueue {
     }
   }
 
+  /** Keeps the queue sorted by sequence, so that the calls nearest their deadlines go first. */
   private void requeue(List<WriteDispatcher.Fragment> fragments) {
-    for (int i = fragments.size() - 1; i >= 0; i--) {
-      queue.addFirst(fragments.get(i));
+    List<WriteDispatcher.Fragment> head = new ArrayList<>(fragments);
+    long lastSequence = fragments.get(fragments.size() - 1).sequence;
+    while (!queue.isEmpty() && queue.getFirst().sequence < lastSequence) {
+      head.add(queue.remove());
+    }
+    head.sort(Comparator.comparingLong(fragment -> fragment.sequence));
+    for (int i = head.size() - 1; i >= 0; i--) {
+      queue.addFirst(head.get(i));
     }
   }
 

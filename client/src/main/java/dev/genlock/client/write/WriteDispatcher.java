@@ -112,6 +112,9 @@ public final class WriteDispatcher {
     /** True once the fragment must travel alone, so that a refusal can be attributed. */
     boolean isolated;
 
+    /** Grows with each fragment that its shard queue is given. */
+    long sequence;
+
     private Fragment(
         Call call, Topology.Shard shard, QueueKey queueKey, int mapVersion, int initialCapacity) {
       this.queueKey = queueKey;
@@ -127,6 +130,7 @@ public final class WriteDispatcher {
       for (RowBlockReader row = rows.createReader(); row.next(); ) {
         Fragment part = new Fragment(call, shard, queueKey, mapVersion, 0);
         part.rows.append(row.getTableId(), row);
+        part.sequence = sequence;
         parts.add(part);
       }
       call.unsavedFragmentCount += parts.size() - 1;
