@@ -39,6 +39,5 @@ Two more were found on separate processes: a leader [never replaces a stalled ch
 - An election takes the monitor of a wrapper, not of the server, so it races with incoming requests. `changeToLeader` checks the role again, and no unsafe order was found.
 - A candidate with a committed entry ignores the votes of empty logs. That can delay an election until a founder has got its first entry.
 - `StateMachineUpdater.reload` publishes the applied index two statements before it ends the load, so a whole installation between those would [not be loaded](bugs/second-snapshot-stops-follower-applying.md).
-- A late chunk of the present leader's snapshot also replaces the follower's list of voters, by the one that the leader had when it sent the chunk.
 
 Not read: the staging of new voters, the segment cache's eviction, gRPC's flow control and TLS.

@@ -59,8 +59,7 @@ record FollowerCorrections(RaftServer server) {
     RaftServer.Division division = RpcGuard.getDivision(server, request.getServerRequest());
     if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
       // Ratis adopts the voters of a request even if it refuses the request.
-      return server.installSnapshot(
-          request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+      return server.installSnapshot(removeVoters(request));
     }
     if (isLoadingSnapshot(division)) {
       // The end of that load would cancel the load of this snapshot.
@@ -71,7 +70,22 @@ record FollowerCorrections(RaftServer server) {
       // Ratis discards the log only if it ends within the snapshot.
       IOUtils.getFromFuture(division.getRaftLog().truncate(last.getIndex()), () -> "truncate");
     }
-    return server.installSnapshot(request);
+    return server.installSnapshot(
+        hasLaterVoters(division, request) ? removeVoters(request) : request);
+  }
+
+  /** Returns whether the follower's voters are in the leader's log, after those of the request. */
+  private static boolean hasLaterVoters(
+      RaftServer.Division division, InstallSnapshotRequestProto request) {
+    RaftLog log = division.getRaftLog();
+    long index = division.getRaftConf().getLogEntryIndex();
+    return index > request.getLastRaftConfigurationLogEntryProto().getIndex()
+        && (index <= Math.max(log.getLastCommittedIndex(), log.getSnapshotIndex())
+            || log.contains(TermIndex.valueOf(request.getLeaderTerm(), index)));
+  }
+
+  private static InstallSnapshotRequestProto removeVoters(InstallSnapshotRequestProto request) {
+    return request.toBuilder().clearLastRaftConfigurationLogEntryProto().build();
   }
 
   private static boolean isLoadingSnapshot(RaftServer.Division division) {

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real Ratis servers of a group of five, for which the test writes each request. */
 @Tag("slow")
@@ -108,6 +110,30 @@ class GuardedRatisTest {
     var _ = catchThrowable(() -> follower.installSnapshot(1, 0, createVotersEntry(1, 0, 3), true));
 
     assertThat(follower.group.getVoters()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void lateSnapshotChunkKeepsALaterListOfVoters(long commitIndex) throws Exception {
+    Voter follower = new Voter(0);
+    LogEntryProto voters = createVotersEntry(1, 0, 3);
+    follower.appendEntries(
+        1, null, commitIndex, voters, createEntry(1, 1), createVotersEntry(1, 2, 4));
+
+    follower.installSnapshot(1, 1, voters, false);
+
+    assertThat(follower.group.getVoters()).hasSize(4);
+  }
+
+  @Test
+  void snapshotReplacesTheLaterListOfVotersOfADeposedLeader() throws Exception {
+    Voter follower = new Voter(0);
+    follower.appendEntries(
+        1, null, 0, createVotersEntry(1, 0, 3), createEntry(1, 1), createVotersEntry(1, 2, 4));
+
+    follower.installSnapshot(2, 2, createVotersEntry(2, 1, 3), true);
+
+    assertThat(follower.group.getVoters()).hasSize(3);
   }
 
   /** As a leader it would send them to a follower, which would apply them. */
