@@ -12,4 +12,4 @@
 
 **Cost.** The deletion follows one sync and up to one tick later.
 
-**Not covered.** If all voters change at once and power fails within that sync, a salvage reads the old voters and lacks the writes of those milliseconds. They lie in the gap of the restore.
+**Not covered.** Writes within that sync, until [salvage-misses-last-moments](salvage-misses-last-moments.md).

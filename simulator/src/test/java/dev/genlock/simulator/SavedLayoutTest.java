@@ -45,6 +45,24 @@ class SavedLayoutTest extends SourceClusterFixture {
   }
 
   @Test
+  void newVoterHasSavedItsMembershipBeforeItCommitsAWrite() {
+    startCluster(3);
+    cluster.addStoreServer();
+    runUntil(
+        () ->
+            cluster.getImage().rosters().values().stream()
+                .anyMatch(roster -> roster.primary().equals("store-4")));
+
+    awaitResult(writeAllKeys());
+
+    ClusterImage saved = getStore(4).getSavedImage();
+    assertThat(cluster.getImage().rosters().values())
+        .filteredOn(roster -> roster.primary().equals("store-4"))
+        .isNotEmpty()
+        .allMatch(roster -> saved.rosters().get(roster.shardId()).findVoter("store-4") != null);
+  }
+
+  @Test
   void writtenSourceIsSaved() {
     startCluster(3);
 

@@ -90,6 +90,11 @@ final class ShardWriter implements Primary.Listener {
   }
 
   @Override
+  public void onVotersSaved() {
+    materializer.schedule(this);
+  }
+
+  @Override
   public void onClosed() {
     producer.close(
         new GenlockException(

@@ -27,12 +27,16 @@ public final class Primary implements ReplicaRole {
   private final JoinTracker joinTracker;
   private final RosterProposer proposer;
   private Listener listener = () -> {};
+  private boolean hasSavedVoters;
   private boolean closed;
 
   /** The producer of entries. */
   public interface Listener {
     /** Every entry has committed, so {@link #append} is allowed. It must not be called inline. */
     void onIdle();
+
+    /** {@link #mayAppend} no longer waits for the layout. */
+    default void onVotersSaved() {}
 
     /** The role ended. An uncommitted entry may still be committed by the next primary. */
     default void onClosed() {}
@@ -57,10 +61,13 @@ public final class Primary implements ReplicaRole {
     return !closed && commitTracker.getPhase() == CommitTracker.Phase.IDLE;
   }
 
-  /** Returns whether the primary is idle, and its delayed replicas can take another entry. */
+  /**
+   * Returns whether the primary is idle, its saved layout names it as a voter, and its delayed
+   * replicas can take another entry.
+   */
   public boolean mayAppend() {
     Publisher publisher = replica.getPublisher();
-    return isIdle() && (publisher == null || publisher.pacer.allowsEntry());
+    return isIdle() && hasSavedVoters && (publisher == null || publisher.pacer.allowsEntry());
   }
 
   /** Returns {@code limits}, or smaller ones while the delayed replicas cannot follow. */
@@ -86,6 +93,16 @@ public final class Primary implements ReplicaRole {
 
   void start() {
     context.metrics.primaryTerms.increment();
+    // A salvage reads only the voters of the saved layout, which may all have been replaced.
+    context
+        .session
+        .getSavedLayout()
+        .runWhenSaved(
+            replica.getVoterEpoch(),
+            () -> {
+              hasSavedVoters = true;
+              listener.onVotersSaved();
+            });
     replica
         .getWitnessPoll()
         .addNextPrimary(

@@ -55,6 +55,7 @@ public final class ShardReplica {
 
   private long replicaId;
   private long term;
+  private long voterEpoch;
   private boolean mayHaveDiverged;
 
   /** The primary of {@link #term}, or null if the roster that named it has no such reader. */
@@ -95,6 +96,11 @@ public final class ShardReplica {
 
   public long getTerm() {
     return term;
+  }
+
+  /** Returns an epoch since which this node's entry among the voters is unchanged. */
+  long getVoterEpoch() {
+    return voterEpoch;
   }
 
   /** Returns the primary role, if this replica has it. */
@@ -286,13 +292,16 @@ public final class ShardReplica {
   }
 
   void updateRoster(Roster newRoster) {
+    String nodeId = context.session.getSelf().nodeId();
     if (newRoster.forcedRecoveryEpoch() > (roster == null ? 0 : roster.forcedRecoveryEpoch())) {
-      String nodeId = context.session.getSelf().nodeId();
       boolean isDurable =
           newRoster.durable().contains(nodeId)
               && newRoster.voters().contains(new Roster.Voter(nodeId, context.disk.getDiskId()))
               && !newRoster.precedesRecovery(log.getLastTerm(), log.getLastIndex());
       mayHaveDiverged = !isDurable && (roster != null || log.getLastIndex() > 0);
+    }
+    if (roster == null || !Objects.equals(roster.findVoter(nodeId), newRoster.findVoter(nodeId))) {
+      voterEpoch = context.session.getImage().epoch();
     }
     roster = newRoster;
     if (newRoster.isDelayed() && publisher == null) {
