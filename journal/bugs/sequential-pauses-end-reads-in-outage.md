@@ -10,4 +10,4 @@
 
 **Test.** `LeaseDelegateTest.readsOutlastSuccessivePausesOfAllDelegatesDuringAnOutage`.
 
-**Cost.** A delegate that runs behind a cut can revive one that an operator took for stopped.
+**Cost.** A delegate behind a cut could revive those that an operator took for stopped, so [a majority is now needed](cut-off-delegate-revives-stopped-ones.md).

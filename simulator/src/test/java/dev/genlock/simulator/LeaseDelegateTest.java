@@ -463,9 +463,46 @@ class LeaseDelegateTest extends SourceClusterFixture {
   @Test
   void pausedDelegatesThatWereTakenForStoppedGrantNoLeaseWithoutTheRegistry() {
     startServing(5);
-    List<SimulatedStoreServer> paused = cluster.storeServers.subList(1, 5);
-    paused.forEach(store -> store.getHost().findProcess().pause(20 * SECOND_NANOS));
     cutAllButTheFirstStoreFromTheRegistry();
+
+    assertPausedDelegatesGetNoLease(cluster.storeServers.subList(1, 5));
+  }
+
+  @Test
+  void cutOffDelegateDoesNotReviveThoseThatWereTakenForStopped() {
+    startServing(5);
+    cutAllButTheFirstStoreFromTheRegistry();
+
+    assertPausedDelegatesGetNoLease(cluster.storeServers.subList(2, 5));
+  }
+
+  /** They observe the same as in the next test, in which they would have to grant leases. */
+  @Test
+  void delegatesThatPausedDuringAnOutageAndWereTakenForStoppedGrantNoLease() {
+    startServing(5);
+    stopRegistry(Outage.KILLED, 4);
+    runForMillis(3000);
+    cutAllButTheFirstStoreFromTheRegistry();
+
+    assertPausedDelegatesGetNoLease(cluster.storeServers.subList(1, 5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "paused-delegates-wait-for-registry",
+      withExceptions = AssertionError.class)
+  void readsOutlastAPauseOfAllDelegatesDuringAnOutage() {
+    startServing(3);
+    stopRegistry(Outage.KILLED, 1000);
+    runForMillis(3000);
+    cluster.storeServers.forEach(store -> store.getHost().findProcess().pause(20 * SECOND_NANOS));
+    runForMillis(30_000);
+
+    assertReadsSucceed(5, false);
+  }
+
+  private void assertPausedDelegatesGetNoLease(List<SimulatedStoreServer> paused) {
+    paused.forEach(store -> store.getHost().findProcess().pause(20 * SECOND_NANOS));
     runForMillis(10_000);
     paused.forEach(
         store -> callAdmin(new AdminRequest.ConfirmNodeStopped(store.getHost().getName())));
@@ -474,6 +511,29 @@ class LeaseDelegateTest extends SourceClusterFixture {
 
     assertThat(paused)
         .noneMatch(store -> store.getLease().isValid(store.getHost().findProcess().getNanoTime()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {250, 300, 600})
+  void lateGrantsRaiseNoEpochAndThePledgesEndAfterThem(int delayMillis) {
+    startServing(3);
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      cluster.network.slowDown(
+          cluster.consensus.findLeaderHost(),
+          store.getHost(),
+          30 * SECOND_NANOS,
+          delayMillis * 1_000_000L);
+    }
+    runForMillis(8000);
+    long epoch = cluster.getImage().epoch();
+
+    assertReadsSucceed(20, false);
+    assertThat(cluster.getImage().epoch()).isEqualTo(epoch);
+
+    runForMillis(10_000);
+    getStore(1).getHost().stopProcess(true);
+    getStore(2).getHost().stopProcess(true);
+    callAdmin(new AdminRequest.DeleteDeployment("eta", true));
   }
 
   @Test

@@ -138,13 +138,15 @@ public sealed interface NodeMessage {
    *
    * @param pledgedTerms the first epoch of each term of its image in which it has pledged
    * @param grantees the processes that it has granted a lease within the reader fence time
+   * @param needsPledge true if the registry's grants were late within the last lease time
    */
   record DelegateReport(
       Roster.Reader delegate,
       long epoch,
       List<Long> pledgedTerms,
       List<Roster.Reader> grantees,
-      ManifestBacklog manifests)
+      ManifestBacklog manifests,
+      boolean needsPledge)
       implements NodeMessage {}
 
   /**

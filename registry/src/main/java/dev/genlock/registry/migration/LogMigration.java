@@ -88,7 +88,8 @@ public final class LogMigration {
             snapshot.lastShardId,
             Objects.requireNonNullElse(snapshot.timelines, Timelines.EMPTY),
             new NodeDirectory(
-                TreePMap.from(snapshot.processIds), TreePMap.from(snapshot.capabilities)));
+                TreePMap.from(snapshot.processIds), TreePMap.from(snapshot.capabilities)),
+            List.of());
     return new RegistrySnapshot(
         new ReplicatedState(
             1,

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -265,9 +266,18 @@ final class EpochFence {
 
   /** Returns whether a member has pledged, so that fewer than a majority may not confirm. */
   boolean hasPledgedMember(DelegateTerm term) {
+    return streamPledges(term).findAny().isPresent();
+  }
+
+  /** Returns whether a member has pledged that would not do so again in a new term. */
+  boolean hasNeedlessPledge(DelegateTerm term) {
+    return streamPledges(term).anyMatch(report -> !report.needsPledge());
+  }
+
+  private Stream<DelegateReport> streamPledges(DelegateTerm term) {
     return term.members().stream()
         .map(member -> reports.get(member.toProcess()))
-        .anyMatch(report -> report != null && report.pledgedTerms().contains(term.firstEpoch()));
+        .filter(report -> report != null && report.pledgedTerms().contains(term.firstEpoch()));
   }
 
   private String describeOpenTerm() {

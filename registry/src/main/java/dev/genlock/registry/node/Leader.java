@@ -3,6 +3,7 @@ package dev.genlock.registry.node;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.DelegateTerm;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeCapabilities;
@@ -83,6 +84,7 @@ final class Leader {
   private final Set<String> pendingCommandKinds = new HashSet<>();
   private long tickNanos;
   private long fenceLoggedNanos;
+  private long pledgeSeenNanos;
 
   /** The ticks until registrations and proposals are submitted again. */
   private int batchingTickCount;
@@ -122,6 +124,7 @@ final class Leader {
     connectedNodes.clearMemoryUse();
     this.tickNanos = loop.getNanoTime();
     fenceLoggedNanos = tickNanos;
+    pledgeSeenNanos = tickNanos - LeaseTimes.LEASE_NANOS;
   }
 
   /** Runs the periodic duties. */
@@ -188,8 +191,17 @@ final class Leader {
       chosenDelegates = DelegateTerms.chooseMembers(image, state.getReplicationFactor());
     }
     DelegateTerm term = image.getDelegateTerm();
-    if (fence.getConfirmedEpoch() >= term.firstEpoch()
-        && (!chosenDelegates.equals(term.members()) || fence.hasPledgedMember(term))) {
+    if (fence.getConfirmedEpoch() < term.firstEpoch()) {
+      return;
+    }
+    boolean endsPledges = false;
+    if (fence.hasPledgedMember(term)) {
+      // Pledges that return at once come from a slow registry, and would return in every term.
+      endsPledges =
+          tickNanos - pledgeSeenNanos > LeaseTimes.LEASE_NANOS || fence.hasNeedlessPledge(term);
+      pledgeSeenNanos = tickNanos;
+    }
+    if (endsPledges || !chosenDelegates.equals(term.members())) {
       submitUnlessPending(new Command.StartDelegateTerm(chosenDelegates));
     }
   }
@@ -295,7 +307,7 @@ final class Leader {
     }
   }
 
-  private void submitUnlessPending(Command command) {
+  void submitUnlessPending(Command command) {
     if (!isPending(command.getClass())) {
       submit(command);
     }

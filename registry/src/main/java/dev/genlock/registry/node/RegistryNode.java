@@ -34,6 +34,7 @@ import dev.genlock.registry.state.Transaction;
 import dev.genlock.registry.state.TransactionPart;
 import dev.genlock.registry.time.ClockExchange;
 import dev.genlock.registry.time.ClusterClock;
+import dev.genlock.registry.time.LocalHosts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -44,7 +45,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -370,14 +370,27 @@ public final class RegistryNode implements LogListener {
   }
 
   private ClusterClock.Members describeClockMembers() {
-    List<Address> storeAddresses =
-        getImage().nodes().values().stream().map(NodeInfo::peerAddress).toList();
     return new ClusterClock.Members(
         settings.registryAddresses().size(),
-        storeAddresses.size(),
-        Stream.concat(settings.registryAddresses().stream(), storeAddresses.stream())
-            .anyMatch(address -> !address.host().equals(settings.address().host())),
+        getImage().nodes().size(),
+        createLocalHosts().listOtherHosts(),
         hasAppliedLog);
+  }
+
+  private LocalHosts createLocalHosts() {
+    return new LocalHosts(
+        settings.address().host(),
+        settings.registryAddresses(),
+        getImage().nodes().values(),
+        state.getCurrent().metadata().localHosts());
+  }
+
+  private void saveLocalHosts(Leader current) {
+    LocalHosts hosts = createLocalHosts();
+    List<String> currentHosts = hosts.listCurrentHosts(clock);
+    if (!currentHosts.equals(hosts.savedHosts())) {
+      current.submitUnlessPending(new Command.SetLocalHosts(currentHosts));
+    }
   }
 
   /**
@@ -408,6 +421,7 @@ public final class RegistryNode implements LogListener {
     transfers.removeIdleTransfers();
 
     if (leader != null) {
+      saveLocalHosts(leader);
       leader.runTick();
     } else if (isNamedLeader()) {
       startTakeover();

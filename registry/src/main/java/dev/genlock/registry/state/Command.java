@@ -29,6 +29,9 @@ public sealed interface Command {
   /** Marks processes as failed or live again, and repairs the rosters. */
   record SetLiveness(List<ProcessRef> failed, List<ProcessRef> returned) implements Command {}
 
+  /** Replaces {@link ClusterMetadata#localHosts}. */
+  record SetLocalHosts(List<String> hosts) implements Command {}
+
   /** Applies the proposals of primaries. */
   record EditRosters(List<RosterEdit> edits) implements Command {}
 

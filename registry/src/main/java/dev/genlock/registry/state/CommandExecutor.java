@@ -41,6 +41,7 @@ public final class CommandExecutor {
   private int lastShardId;
   private Timelines timelines;
   private NodeDirectory nodeDirectory;
+  private List<String> localHosts;
   private byte[] reply = {};
 
   private CommandExecutor(WorkingState state, long timeMicros) {
@@ -54,6 +55,7 @@ public final class CommandExecutor {
     lastShardId = metadata.lastShardId();
     timelines = metadata.timelines();
     nodeDirectory = metadata.nodeDirectory();
+    localHosts = metadata.localHosts();
   }
 
   /** Returns the outcome of {@code command}, and leaves its changes in {@code state}. */
@@ -74,6 +76,7 @@ public final class CommandExecutor {
           nodeDirectory = nodeDirectory.register(editor, command.requests());
       case Command.SetLiveness command ->
           NodeDirectory.setLiveness(editor, command.failed(), command.returned());
+      case Command.SetLocalHosts command -> localHosts = command.hosts();
       case Command.EditRosters command ->
           command.edits().forEach(new RosterProposals(editor, replicationFactor)::applyEdit);
       case Command.StartDelegateTerm command ->
@@ -142,7 +145,13 @@ public final class CommandExecutor {
     }
     ClusterMetadata metadata =
         new ClusterMetadata(
-            clusterId, replicationFactor, fencedEpoch, lastShardId, timelines, nodeDirectory);
+            clusterId,
+            replicationFactor,
+            fencedEpoch,
+            lastShardId,
+            timelines,
+            nodeDirectory,
+            localHosts);
     state.setCurrent(new ReplicatedState(base.sequence(), metadata, image, catalog));
     return new Outcome(delta, reply, null);
   }

@@ -82,7 +82,10 @@ public final class ClockExchange {
       return;
     }
     warnedNanos = loop.getNanoTime();
-    if (!clock.isKnown()) {
+    String startWait = clock.isKnown() ? null : clock.describeStartWait();
+    if (startWait != null) {
+      LOG.warn("Cluster time is unknown: no other machine confirms this clock; {}", startWait);
+    } else if (!clock.isKnown()) {
       LOG.warn(
           "Cluster time is unknown: it needs the clocks of three machines, or of two registry or"
               + " store nodes that agree. Start a store node, on a second machine if the cluster"

@@ -2,6 +2,7 @@ package dev.genlock.registry.time;
 
 import static dev.genlock.registry.time.ClusterClock.UNKNOWN;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -61,6 +62,13 @@ final class ClockReadings {
 
   Collection<Reading> getReadings() {
     return readingsByPeer.values();
+  }
+
+  /** Returns for each peer whether it has the local monotonic clock. */
+  Map<String, Boolean> mapLocalPeers() {
+    return Maps.transformValues(
+        readingsByPeer,
+        reading -> reading.getMinMonotonicOffset() <= 0 && reading.getMaxMonotonicOffset() >= 0);
   }
 
   /**

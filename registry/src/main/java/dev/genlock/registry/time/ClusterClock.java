@@ -4,7 +4,9 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.time.ClockReadings.Reading;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives cluster time from wall clocks, one for each machine, and advances it on the local
@@ -53,6 +55,8 @@ public final class ClusterClock {
   /** The monotonic time since which a start has waited only for a second machine. */
   private long peerWaitStartMicros = UNKNOWN;
 
+  private long startWaitMicros;
+
   /** The kernel's total of suspensions when cluster time last omitted none. */
   private long reportedSuspensionNanos;
 
@@ -61,11 +65,11 @@ public final class ClusterClock {
    *
    * @param registryCount the registry nodes, with this one
    * @param storeCount the store nodes, with the failed ones
-   * @param hasOtherHost whether the address of any of them has another host than this node's
+   * @param otherHosts the hosts in their addresses that may be on another machine
    * @param hasAppliedLog false while the store nodes and the last commit may be unknown
    */
   public record Members(
-      int registryCount, int storeCount, boolean hasOtherHost, boolean hasAppliedLog) {}
+      int registryCount, int storeCount, List<String> otherHosts, boolean hasAppliedLog) {}
 
   public ClusterClock(EventLoop loop, Supplier<Members> getMembers) {
     this.loop = loop;
@@ -144,6 +148,26 @@ public final class ClusterClock {
       String peer, long sentNanos, long peerNanos, long wallTimeMicros, long clusterTimeMicros) {
     registryReadings.addReading(
         peer, createReading(sentNanos, peerNanos, wallTimeMicros, clusterTimeMicros));
+  }
+
+  /** Returns by address whether each registry node with a recent reading is on this machine. */
+  Map<String, Boolean> mapLocalRegistryNodes() {
+    return registryReadings.mapLocalPeers();
+  }
+
+  /** As {@link #mapLocalRegistryNodes}, by the id of a store node. */
+  Map<String, Boolean> mapLocalStoreNodes() {
+    return storeReadings.mapLocalPeers();
+  }
+
+  /** Returns for which hosts, and for how long, a start on one machine waits, or else null. */
+  @Nullable String describeStartWait() {
+    List<String> hosts = getMembers.get().otherHosts;
+    long remainingMicros = startWaitMicros - (getMonotonicMicros() - peerWaitStartMicros);
+    return peerWaitStartMicros == UNKNOWN || hosts.isEmpty() || remainingMicros <= 0
+        ? null
+        : "waiting another %d s for a node on one of the hosts %s"
+            .formatted(remainingMicros / 1_000_000, hosts.stream().limit(10).toList());
   }
 
   /** Returns whether the registry nodes that answer are on fewer than three machines. */
@@ -238,12 +262,12 @@ public final class ClusterClock {
     }
     peerWaitStartMicros = peerWaitStartMicros == UNKNOWN ? nowMicros : peerWaitStartMicros;
     long stepMicros =
-        members.hasOtherHost && committedTimeMicros != UNKNOWN
+        !members.otherHosts.isEmpty() && committedTimeMicros != UNKNOWN
             ? nowMicros + offsets.getLast() - committedTimeMicros
             : 0;
+    startWaitMicros = Math.max(PEER_TIMEOUT_MICROS, stepMicros / STEP_DURATION_DIVISOR);
     return offsets.size() >= members.registryCount + members.storeCount
-        || nowMicros - peerWaitStartMicros
-            >= Math.max(PEER_TIMEOUT_MICROS, stepMicros / STEP_DURATION_DIVISOR);
+        || nowMicros - peerWaitStartMicros >= startWaitMicros;
   }
 
   /**

@@ -186,7 +186,8 @@ public final class FakeStoreNode implements Connection {
                   : Stream.ofNullable(registry.getImage().delegateTerms().floorKey(pledgedEpoch))
                       .toList(),
               grantees,
-              new NodeMessage.ManifestBacklog(epoch, Set.of())));
+              new NodeMessage.ManifestBacklog(epoch, Set.of()),
+              false));
     }
   }
 

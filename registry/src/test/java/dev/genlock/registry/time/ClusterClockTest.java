@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.registry.testing.ManualLoop;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -12,7 +13,7 @@ class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
   private final ManualLoop loop = new ManualLoop();
-  private ClusterClock.Members members = new ClusterClock.Members(3, 0, true, true);
+  private ClusterClock.Members members = new ClusterClock.Members(3, 0, List.of("other"), true);
   private final ClusterClock clock = new ClusterClock(loop, () -> members);
 
   @Test
@@ -222,11 +223,12 @@ class ClusterClockTest {
 
   @Test
   void soleNodeWaitsForOtherHostsForATenthOfTheTimeSinceItsLastCommit() {
-    members = new ClusterClock.Members(1, 3, true, true);
+    members = new ClusterClock.Members(1, 3, List.of("other"), true);
     clock.observeCommittedTime(loop.getTrueTimeMicros() - HOUR_MICROS);
 
     readOwnStoreNodeForSeconds(350);
     assertThat(clock.isKnown()).isFalse();
+    assertThat(clock.describeStartWait()).matches("waiting another \\d\\d s .* \\[other]");
     readOwnStoreNodeForSeconds(60);
     assertThat(getErrorMicros()).isZero();
   }
@@ -236,7 +238,7 @@ class ClusterClockTest {
       value = "only-machine-starts-with-wrong-clock",
       withExceptions = AssertionError.class)
   void timeReturnsAfterTheOnlyMachineHasStartedWithAWrongClock() {
-    members = new ClusterClock.Members(1, 1, false, true);
+    members = new ClusterClock.Members(1, 1, List.of(), true);
     loop.setWallErrorMicros(HOUR_MICROS);
     readOwnStoreNodeForSeconds(5);
 

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SoleRegistryClockTest {
   private static final long DAY_MICROS = 86_400_000_000L;
@@ -239,18 +238,26 @@ class SoleRegistryClockTest {
 
   @Test
   void onlyMachineStartsAfterTenHoursWithAllStoreNodes() {
-    assertThat(restartAfterTenHours(List.of("n0", "n1", "n2"))).isNotEmpty();
+    assertThat(restartAfterTenHours(List.of("n0", "n1", "n2"), false)).isNotEmpty();
   }
 
   @Test
-  @ExpectedToFail(value = "failed-store-delays-cold-start", withExceptions = AssertionError.class)
   void onlyMachineStartsAfterTenHoursWithoutAFailedStoreNode() {
-    assertThat(restartAfterTenHours(List.of("n0", "n1"))).isNotEmpty();
+    assertThat(restartAfterTenHours(List.of("n0", "n1"), false)).isNotEmpty();
+  }
+
+  @Test
+  void startWaitsForAStoreNodeThatHadMovedToAnotherMachine() {
+    assertThat(restartAfterTenHours(List.of("n0", "n1"), true)).isEmpty();
   }
 
   /** Returns the entries appended in 20 s. Node n2 has failed before the downtime. */
-  private static List<byte[]> restartAfterTenHours(List<String> startedStoreIds) {
+  private static List<byte[]> restartAfterTenHours(List<String> startedStoreIds, boolean hasMoved) {
     TestRegistry registry = createRegistryWithLocalStores(3);
+    if (hasMoved) {
+      registry.stores.get("n2").monotonicOffsetNanos = 60_000_000_000L;
+      registry.loop.runForMillis(1000);
+    }
     registry.stores.get("n2").kill();
     registry.loop.runUntil(10_000, () -> !registry.isLive("n2"));
     List<byte[]> entries = List.copyOf(registry.committedEntries);

@@ -111,7 +111,7 @@ final class Delegate {
 
   /** Returns what the registry needs to confirm epochs, or null if no term names {@code self}. */
   NodeMessage.@Nullable DelegateReport createReport(
-      Roster.Reader self, NodeMessage.ManifestBacklog manifests) {
+      Roster.Reader self, NodeMessage.ManifestBacklog manifests, boolean needsPledge) {
     ClusterImage image = receiver.getImage();
     pledgedTerms.retainAll(image.delegateTerms().keySet());
     return image.delegateTerms().values().stream().noneMatch(term -> term.hasMember(self))
@@ -121,7 +121,8 @@ final class Delegate {
             image.epoch(),
             List.copyOf(pledgedTerms),
             List.copyOf(grants.getGrantees(loop.getNanoTime())),
-            manifests);
+            manifests,
+            needsPledge);
   }
 
   /** Pledges in the term of the received image. Returns false if it had done so before. */

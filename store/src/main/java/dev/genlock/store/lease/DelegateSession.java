@@ -30,6 +30,9 @@ final class DelegateSession {
   private final ManifestCache manifests;
   private final TreeMap<Long, DelegateRound> roundsByRequestId = new TreeMap<>();
 
+  /** When {@link #createReport} last found the registry late. */
+  private long registryLateNanos;
+
   /** The registry session of this process. */
   interface Owner {
     Roster.Reader getSelf();
@@ -40,13 +43,16 @@ final class DelegateSession {
 
     /**
      * Returns whether this process was paused for longer than a lease, and has had no grant of the
-     * registry or of another delegate since. An operator may have confirmed that it has stopped, so
-     * it must grant nothing.
+     * registry or of a majority of the delegates since. An operator may have confirmed that it has
+     * stopped, so it must grant nothing.
      */
     boolean mayBeTakenForStopped();
 
-    /** Another delegate knows of no later epoch than that of the query sent at {@code sendTime}. */
-    void onPeerGrant(SendTime sendTime);
+    /**
+     * A majority knows of no later epoch than that of the query sent at {@code sendTime}. Without
+     * one of its members, the others are too few to have confirmed one by having stopped.
+     */
+    void onMajorityGrant(SendTime sendTime);
 
     void queryAgain();
 
@@ -72,6 +78,7 @@ final class DelegateSession {
     this.loop = loop;
     this.receiver = receiver;
     this.owner = owner;
+    registryLateNanos = loop.getNanoTime() - LeaseTimes.LEASE_NANOS;
     manifests =
         new ManifestCache(
             loop, heapBytes / MANIFEST_HEAP_DIVISOR, owner::callRegistry, owner::sendReport);
@@ -110,7 +117,13 @@ final class DelegateSession {
   /** Starts to fetch the manifests of the received image, and describes this delegate. */
   NodeMessage.@Nullable DelegateReport createReport() {
     manifests.followImage(receiver.getImage(), owner.getSelf());
-    return delegate.createReport(owner.getSelf(), manifests.getBacklog());
+    if (owner.isRegistryLate()) {
+      registryLateNanos = loop.getNanoTime();
+    }
+    return delegate.createReport(
+        owner.getSelf(),
+        manifests.getBacklog(),
+        loop.getNanoTime() - registryLateNanos < LeaseTimes.LEASE_NANOS);
   }
 
   /** A process that is marked failed asks nobody, so that its lease ends and its clients leave. */
@@ -186,8 +199,8 @@ final class DelegateSession {
       return;
     }
     if (grant.coversEpoch()) {
-      if (!grant.delegate().equals(owner.getSelf())) {
-        owner.onPeerGrant(round.sendTime);
+      if (round.hasMajority()) {
+        owner.onMajorityGrant(round.sendTime);
       }
       delegate.recordActivation(
           round.hasFullQuorumOfPledges() ? round.epoch : grant.activatedEpoch());

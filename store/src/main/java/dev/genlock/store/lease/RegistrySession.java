@@ -76,8 +76,8 @@ public final class RegistrySession implements NodeSession {
   /** When the last request that the registry granted was sent, on the lease clock. */
   private long registryGrantNanos;
 
-  /** The same for a grant of another delegate on the epoch of this process. */
-  private long peerGrantNanos;
+  /** The same for the grants of a majority of the delegates on the epoch of this process. */
+  private long majorityGrantNanos;
 
   private long nextQueryNanos;
 
@@ -143,7 +143,7 @@ public final class RegistrySession implements NodeSession {
     nextQueryNanos = lastRequestNanos;
     long leaseNowNanos = loop.getLeaseNanoTime();
     registryGrantNanos = leaseNowNanos;
-    peerGrantNanos = leaseNowNanos;
+    majorityGrantNanos = leaseNowNanos;
     runningNanos = leaseNowNanos;
     resumedNanos = leaseNowNanos - LeaseTimes.LEASE_NANOS;
     lease = new Lease(0, leaseNowNanos, leaseNowNanos, lastRequestNanos, 0, 0);
@@ -593,13 +593,13 @@ public final class RegistrySession implements NodeSession {
     @Override
     public boolean mayBeTakenForStopped() {
       return loop.getLeaseNanoTime() - runningNanos > LeaseTimes.LEASE_NANOS
-          || (resumedNanos - registryGrantNanos > 0 && resumedNanos - peerGrantNanos > 0);
+          || (resumedNanos - registryGrantNanos > 0 && resumedNanos - majorityGrantNanos > 0);
     }
 
     @Override
-    public void onPeerGrant(SendTime sendTime) {
-      if (sendTime.leaseNanos() - peerGrantNanos > 0) {
-        peerGrantNanos = sendTime.leaseNanos();
+    public void onMajorityGrant(SendTime sendTime) {
+      if (sendTime.leaseNanos() - majorityGrantNanos > 0) {
+        majorityGrantNanos = sendTime.leaseNanos();
       }
     }
 

@@ -74,7 +74,7 @@ class DelegateTest {
   }
 
   private NodeMessage.DelegateReport createReport() {
-    return delegate.createReport(SELF, new NodeMessage.ManifestBacklog(0, Set.of()));
+    return delegate.createReport(SELF, new NodeMessage.ManifestBacklog(0, Set.of()), false);
   }
 
   private RegistryMessage.DelegateGrant tryGrant(long epoch) {
