@@ -12,4 +12,4 @@
 
 **Cost.** A node's first term after it has joined a shard may wait for one sync of the layout.
 
-**The other suspicion** was a silent node whose layout keeps a shorter retention. A salvage takes the newest layout of all directories, so that node changes nothing while any node that answered is among them.
+**The other suspicion** was a silent node whose layout keeps a shorter retention. A salvage takes the newest layout of all directories, so that matters only if no node has saved it. The apply was then still acknowledged after 3.1 s. It now fails with `UNAVAILABLE`, which `SalvagedCatalogTest.longerRetentionThatNoStoreNodeHasSavedIsNotAcknowledged` checks.

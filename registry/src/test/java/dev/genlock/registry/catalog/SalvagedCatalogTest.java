@@ -216,6 +216,18 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
+  void longerRetentionThatNoStoreNodeHasSavedIsNotAcknowledged() {
+    retireViews();
+    apply(formatSource(SETTINGS + ", retention: 1h"));
+    host.silentNodeIds.addAll(FakeHost.NODE_IDS);
+
+    assertThatThrownBy(() -> apply(formatSource(SETTINGS))).hasMessageContaining("no store node has saved");
+
+    host.silentNodeIds.remove("store-1");
+    apply(formatSource(SETTINGS));
+  }
+
+  @Test
   void rowsThatARetentionRemovedAfterTheCatalogCloseTheGate() {
     assertRemovedRowsCloseGate(exportCatalog(this));
   }

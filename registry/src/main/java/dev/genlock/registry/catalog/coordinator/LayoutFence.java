@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.error.ErrorCode;
+import java.util.List;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -17,7 +20,7 @@ final class LayoutFence {
   /**
    * Completes when every live store node has applied the current epoch, or after {@link
    * LeaseTimes#FENCE_NANOS}. It waits if any source generation has {@code expiredBeforeMicros},
-   * whichever apply set that value, so that a repeated apply also waits.
+   * whichever apply set that value, so that a repeated apply also waits. It fails with UNAVAILABLE if no node has saved the layout.
    */
   static CompletableFuture<Void> awaitRetentions(LeaderContext leader) {
     ClusterImage image = leader.host.getImage();
@@ -25,10 +28,20 @@ final class LayoutFence {
       return CompletableFuture.completedFuture(null);
     }
     long deadlineNanos = leader.host.getLoop().getNanoTime() + LeaseTimes.FENCE_NANOS;
-    return CompletableFuture.allOf(
+    List<CompletableFuture<Boolean>> saves =
         image.nodes().keySet().stream()
             .map(nodeId -> awaitNode(leader, nodeId, image.epoch(), deadlineNanos))
-            .toArray(CompletableFuture<?>[]::new));
+            .toList();
+    return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              if (saves.stream().noneMatch(CompletableFuture::join)) {
+                throw new GenlockException(
+                    ErrorCode.UNAVAILABLE,
+                    "the definitions are applied, but no store node has saved their retentions;"
+                        + " check the store nodes' disks, and apply them again");
+              }
+            });
   }
 
   private static CompletableFuture<Boolean> awaitNode(
