@@ -71,6 +71,16 @@ class CellTest extends DelayedClusterFixture {
   }
 
   @Test
+  void forcedRecoveryContinuesFromAReplicaWithAllSources() {
+    recoverFromEmptyVoters();
+    runForMillis(20_000);
+
+    readFor(1000, etaReader, "value");
+    readFor(1000, fraudReader, "trips");
+    readFor(1000, awaitResult(client.openViewReaderAsync("ratings_view", 1)), "ratings");
+  }
+
+  @Test
   void promotionWaitsForItsSourceAndRollbackFindsTheOldOne() {
     FeatureReader promoted = promoteAndOpen("eta", "ratings");
     assertThat(findCells("eta").getFirst().getServedSources(1))

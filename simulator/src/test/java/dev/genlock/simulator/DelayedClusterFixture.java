@@ -55,4 +55,21 @@ abstract class DelayedClusterFixture extends SourceClusterFixture {
   long awaitMaximum(List<CompletableFuture<Long>> durations) {
     return durations.stream().mapToLong(this::awaitResult).max().orElseThrow();
   }
+
+  /** Replaces the disks of one shard's voters, and recovers the shards that this stops. */
+  void recoverFromEmptyVoters() {
+    Roster lost = cluster.getImage().rosters().firstEntry().getValue();
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      if (lost.findVoter(store.getHost().getName()) != null) {
+        store.crash(true, 1_000_000_000L);
+        store.replaceDisk(true);
+      }
+    }
+    runForMillis(15_000);
+    for (Roster roster : cluster.getImage().rosters().values()) {
+      if (roster.readers().isEmpty()) {
+        callAdmin(new AdminRequest.RecoverShard(roster.shardId()));
+      }
+    }
+  }
 }

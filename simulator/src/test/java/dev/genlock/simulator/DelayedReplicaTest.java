@@ -1,5 +1,7 @@
 package dev.genlock.simulator;
 
+import dev.genlock.core.image.Roster;
+import dev.genlock.registry.state.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureVector;
@@ -116,6 +118,23 @@ class DelayedReplicaTest extends DelayedClusterFixture {
     runForMillis(2000);
   }
 
+  @Test
+  void forcedRecoveryContinuesFromAReplica() {
+    awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "kept")));
+
+    recoverFromEmptyVoters();
+    awaitResult(writer.writeAsync(createRows(0, WRITTEN_KEY_COUNT, "new")));
+    runForMillis(60_000);
+
+    assertThat(hasDelayedReaders(cluster.storeServers.size() - 3)).isTrue();
+    cluster.storeServers.forEach(store -> store.crash(true, 1_000_000_000L));
+    runForMillis(20_000);
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).getValue(0))
+          .isEqualTo(key < WRITTEN_KEY_COUNT ? "new" : "kept");
+    }
+  }
+
   /** The replicas hold entries whose indexes the recovered voter issues again. */
   @Test
   void replicasDiscardTheEntriesThatAForcedRecoveryLoses() {
@@ -129,9 +148,18 @@ class DelayedReplicaTest extends DelayedClusterFixture {
     getStore(1).start();
     runForMillis(10_000);
 
+    // The admin request would choose a replica, unless they were all cut off.
+    Roster.Reader outdated =
+        new Roster.Reader("store-1", cluster.getImage().nodes().get("store-1").incarnation());
     for (int shardId : cluster.getImage().rosters().keySet()) {
-      callAdmin(new AdminRequest.RecoverShard(shardId));
+      cluster.submitCommand(
+          new Command.ChangeCatalog(
+              (host, editor, _) -> {
+                host.forceRecovery(editor, shardId, outdated, 1);
+                return new byte[0];
+              }));
     }
+    runForMillis(1000);
     getStore(2).start();
     getStore(3).start();
     awaitResult(writer.writeAsync(createRows(0, WRITTEN_KEY_COUNT, "new")));

@@ -55,7 +55,7 @@ final class StatusCollector {
               state.getWrittenRowCount(),
               replica.getVisibleErasedEpoch(),
               Objects.equals(request.recoveredShardId(), state.getShardId())
-                      && !replica.isDelayedReplica()
+                      && replica.mayContinueShard()
                   ? replica.createReport(image)
                   : null,
               state.getLatestRowMicros(),

@@ -141,6 +141,11 @@ final class DelayedFollower implements ReplicaRole {
     return !replica.getState().getHeldSources().containsAll(targetSources);
   }
 
+  /** Returns whether the tables and the log have every row up to the last index. */
+  boolean isComplete() {
+    return entries.isReady() && replica.getState().getHeldSources().isAll();
+  }
+
   private void followImage() {
     fetcher.updateForwarders();
     targetSources =

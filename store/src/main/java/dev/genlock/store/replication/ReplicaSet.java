@@ -272,6 +272,13 @@ public final class ReplicaSet {
       remove(shardId);
       return;
     }
+    if (current != null
+        && !current.getLog().hasDisk()
+        && current.mayContinueShard()
+        && roster.recovering()
+        && roster.primary().equals(self.nodeId())) {
+      current.addDisk();
+    }
     boolean isDelayedReplica = roster.isDelayed() && !needsDisk && !mayServe;
     // A forced recovery issues the indexes of lost entries again.
     if (current != null
@@ -284,12 +291,6 @@ public final class ReplicaSet {
     if (isDelayedReplica) {
       getOrCreate(shardId, ReplicaKind.CACHE).updateDelayedRoster(roster);
       return;
-    }
-    if (current != null
-        && !current.getLog().hasDisk()
-        && roster.recovering()
-        && roster.primary().equals(self.nodeId())) {
-      current.addDisk();
     }
     if (needsDisk && !mayServe && !getOrCreate(shardId, ReplicaKind.VOTER).getLog().hasDisk()) {
       remove(shardId);

@@ -140,6 +140,11 @@ public final class ShardReplica {
     return role instanceof DelayedFollower;
   }
 
+  /** Returns whether a forced recovery may continue from this replica. */
+  public boolean mayContinueShard() {
+    return !(role instanceof DelayedFollower follower) || follower.isComplete();
+  }
+
   /** Returns whether this is a delayed replica that has finished its snapshot and warm-up. */
   public boolean isServingDelayed() {
     return role instanceof DelayedFollower follower
@@ -332,8 +337,11 @@ public final class ShardReplica {
     }
   }
 
-  /** Turns a cache that a forced recovery has chosen into a voter. */
+  /** Turns a cache or delayed replica that a forced recovery has chosen into a voter. */
   void addDisk() {
+    if (isDelayedReplica()) {
+      endRole(term, "");
+    }
     replicaId = context.createId();
     if (role instanceof Follower follower) {
       follower.abortSnapshot();
