@@ -1,11 +1,10 @@
 package dev.genlock.simulator;
 
-import dev.genlock.core.image.Roster;
-import dev.genlock.registry.state.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureVector;
-import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.core.image.Roster;
+import dev.genlock.registry.state.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;

@@ -221,7 +221,8 @@ class SalvagedCatalogTest extends RestoreFixture {
     apply(formatSource(SETTINGS + ", retention: 1h"));
     host.silentNodeIds.addAll(FakeHost.NODE_IDS);
 
-    assertThatThrownBy(() -> apply(formatSource(SETTINGS))).hasMessageContaining("no store node has saved");
+    assertThatThrownBy(() -> apply(formatSource(SETTINGS)))
+        .hasMessageContaining("no store node has saved");
 
     host.silentNodeIds.remove("store-1");
     apply(formatSource(SETTINGS));

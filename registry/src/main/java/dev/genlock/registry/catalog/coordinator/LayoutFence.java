@@ -1,11 +1,11 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.error.ErrorCode;
-import java.util.List;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.protocol.control.RegistryMessage;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,7 +20,8 @@ final class LayoutFence {
   /**
    * Completes when every live store node has applied the current epoch, or after {@link
    * LeaseTimes#FENCE_NANOS}. It waits if any source generation has {@code expiredBeforeMicros},
-   * whichever apply set that value, so that a repeated apply also waits. It fails with UNAVAILABLE if no node has saved the layout.
+   * whichever apply set that value, so that a repeated apply also waits. It fails with UNAVAILABLE
+   * if no node has saved the layout.
    */
   static CompletableFuture<Void> awaitRetentions(LeaderContext leader) {
     ClusterImage image = leader.host.getImage();
