@@ -630,6 +630,110 @@ class EventSourceTest extends DataVersionFixture {
     assertCompleteSince(isContinued ? since : newStart);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1m, push close:push pause new",
+    "1m, push pause close:push new",
+    "never, push pause close:push new",
+    "1m, old pause interim new close:interim close:old new",
+    "1m, old pause interim new close:old close:interim new",
+    "never, old pause push close:old",
+    "never, old pause push close:old push",
+    "never, old pause close:old push",
+    "never, old repair old pause push close:old push",
+    "1m, old repair old pause close:old new",
+    "never, old repair old pause close:old new",
+    "1m, old merge old pause close:old new",
+  })
+  void successorHidesNoPauseInAnyOrderOfCloses(String maxLag, String steps) {
+    Instant resumed = runInputSteps(maxLag, steps);
+
+    assertThat(Timestamps.toInstant(getWatermark().completeSinceMicros()))
+        .isBetween(resumed, resumed.plus(MINUTE.multipliedBy(15)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1m, push close:push new",
+    "never, push close:push new",
+    "never, push close:push",
+    "never, push close:push push",
+    "1m, old interim new close:interim close:old new",
+    "never, old push close:old",
+    "never, old push close:old push",
+    "never, old push close:old new",
+    "never, old repair old close:old",
+    "1m, old repair old close:old new",
+    "1m, old merge old close:old new",
+  })
+  void successorWithoutAPauseLeavesNoGap(String maxLag, String steps) {
+    Instant since = getNow().minus(DAY);
+    runInputSteps(maxLag, steps);
+
+    assertCompleteSince(since);
+  }
+
+  /** Returns the end of the pause. Each producer runs for over {@code max_idle}. */
+  private Instant runInputSteps(String maxLag, String steps) {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: " + maxLag));
+    loadEvents(getNow().minus(DAY), getNow());
+    Instant resumed = getNow();
+    for (String step : steps.split(" ", -1)) {
+      switch (step) {
+        case "pause" -> {
+          advanceTime(HOUR);
+          resumed = getNow();
+        }
+        case "merge" -> loadUnstatedEvent(getNow(), getNow());
+        case "repair" -> {
+          push(1);
+          advanceTime(SECOND.multipliedBy(3));
+        }
+        case String close when close.startsWith("close:") ->
+            call(new AdminRequest.CloseWriter("stats", 1, close.replace("close:", ""), 0));
+        default -> produceEvents(step);
+      }
+    }
+    return resumed;
+  }
+
+  private void produceEvents(String input) {
+    long token = input.equals("push") ? 0 : openWriter(input);
+    for (int step = 0; step < 6; step++) {
+      if (input.equals("push")) {
+        push(1);
+      } else {
+        saveRow(1, getNow());
+        checkpoint(input, token, Instant.EPOCH, getNow());
+      }
+      advanceTime(MINUTE.multipliedBy(4));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadAfterALossJoinsTheEarlierPeriodOnlyAfterADeclaration(boolean isDeclared) {
+    Instant since = getNow().minus(DAY);
+    Instant asOf = getNow();
+    loadEvents(since, asOf);
+    advanceTime(HOUR);
+    call(
+        new AdminRequest.RecoverShard(
+            host.getImage()
+                .keyspaces()
+                .get(getZoneGrouping(1).keyspaceId())
+                .shardIds()
+                .getFirst()));
+    advanceTime(HOUR);
+    loadEvents(asOf, getNow());
+
+    if (isDeclared) {
+      call(new AdminRequest.DeclareComplete(List.of("stats@1"), null, "replayed"));
+    }
+
+    assertCompleteSince(isDeclared ? since : asOf);
+  }
+
   @Test
   void closingALaterTopicKeepsTheStartOfTheFirst() {
     Instant since = getNow().minus(DAY);

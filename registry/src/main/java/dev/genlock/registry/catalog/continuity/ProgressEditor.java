@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the transitions of a {@link SourceProgress}. */
@@ -165,6 +166,10 @@ public final class ProgressEditor {
     declaredOffsets = offsets;
     declaredCompleteUntilMicros = Math.min(untilMicros, nowMicros);
     promisedUntilMicros = untilMicros > nowMicros ? untilMicros : 0;
+    if (baseline.completeSinceMicros() != null) {
+      // The periods from before a waived loss count again.
+      setOrigin(baseline.completeSinceMicros(), List.of());
+    }
   }
 
   /**
@@ -206,7 +211,7 @@ public final class ProgressEditor {
     // An input that started before 0.4.1 began at an unknown time, and so gets none of its own.
     boolean hasOwnStart =
         !inputs.getOrDefault(input, InputInterval.UNSTARTED).isStarted()
-            || (streamStart != null && streamStart.inputFirstMicros().containsKey(input));
+            || (streamStart != null && streamStart.hasOwnStart(input));
     addStreamTimes(
         hasOwnStart ? input : null,
         nowMicros,
@@ -268,6 +273,8 @@ public final class ProgressEditor {
     if (!InputInterval.UNSTARTED.equals(inputs.get(name))) {
       fixHistoryStart();
     }
+    List<String> remainingInputs =
+        listStartedInputs().stream().filter(input -> !input.equals(name)).toList();
     InputInterval interval = inputs.remove(name);
     long gapEndMicros = interval == null ? NONE : interval.sinceMicros();
     if (interval == null && name.equals(SourceDefinition.PUSH_INPUT)) {
@@ -285,12 +292,17 @@ public final class ProgressEditor {
           gapEndMicros, "input %s was closed with a gap: %s".formatted(name, interval.cause()));
     }
     if (streamStart != null && interval != null && interval.isStarted()) {
+      long maxIdleMicros = createContinuity().getMaxIdleMicros();
       streamStart =
-          streamStart.closeInput(
-              name,
-              interval.untilMicros(),
-              listStartedInputs(),
-              createContinuity().getMaxIdleMicros());
+          streamStart.closeInput(name, interval.untilMicros(), remainingInputs, maxIdleMicros);
+      // The pushes beside the last session become an input, but may never continue.
+      if (remainingInputs.isEmpty()
+          && createContinuity().hasPushInput()
+          && streamStart.hasOwnStart(SourceDefinition.PUSH_INPUT)) {
+        streamStart =
+            streamStart.closeInput(
+                SourceDefinition.PUSH_INPUT, pushes.getLastMicros(), List.of(), maxIdleMicros);
+      }
     }
   }
 
@@ -323,14 +335,35 @@ public final class ProgressEditor {
     if (streamed.isEmpty()) {
       return;
     }
+    long lastMicros = pushes.getLastMicros();
+    boolean hasOwnStart =
+        !listStartedInputs().contains(SourceDefinition.PUSH_INPUT)
+            || (streamStart != null && streamStart.hasOwnStart(SourceDefinition.PUSH_INPUT));
     addPushPeriods(streamed);
     long startMicros = pushes.getResumedMicros(source.getMaxPushPauseMicros());
     pushRun = new PushRun(startMicros, pushes.getLastMicros(), true);
     if (createContinuity().hasPushInput()) {
       addStreamTimes(
-          null,
+          hasOwnStart ? SourceDefinition.PUSH_INPUT : null,
           streamed.getFirst().startMicros(),
           pushes.toInterval(source.getMaxPushPauseMicros()).sinceMicros());
+    } else {
+      trackPushRun(streamed, lastMicros);
+    }
+  }
+
+  /** Records when the pushes beside a session last resumed after a pause of over max_idle. */
+  private void trackPushRun(List<Interval> periods, long lastMicros) {
+    for (Interval period : Interval.merge(periods, 0)) {
+      // A period that continues an earlier report starts with that report's last push.
+      long pushMicros =
+          period.startMicros() > lastMicros ? period.startMicros() : period.endMicros();
+      if (streamStart != null
+          && (!streamStart.hasOwnStart(SourceDefinition.PUSH_INPUT)
+              || pushMicros > lastMicros + createContinuity().getMaxIdleMicros())) {
+        streamStart = streamStart.restartPushes(pushMicros);
+      }
+      lastMicros = Math.max(lastMicros, period.endMicros());
     }
   }
 
@@ -541,9 +574,9 @@ public final class ProgressEditor {
     if (baseline.completeSinceMicros() != null
         && baseline.completeSinceMicros() < baseline.snapshotMicros()) {
       // The loaded period remains, even if an input's gap follows it.
-      periods =
-          removeLostPeriods(
-              List.of(new Interval(baseline.completeSinceMicros(), baseline.snapshotMicros())));
+      List<Interval> detached = new ArrayList<>(baseline.detachedPeriods());
+      detached.add(new Interval(baseline.completeSinceMicros(), baseline.snapshotMicros()));
+      baseline = baseline.withDetachedPeriods(detached);
     }
     if (knownMicros <= reachedMicros) {
       periods.add(new Interval(knownMicros, reachedMicros));
@@ -553,25 +586,38 @@ public final class ProgressEditor {
   }
 
   /** A loss may have removed the events of a period that was loaded before it. */
+  private boolean isLost(Interval period) {
+    return loss != null
+        && loss.endMicros() > Math.max(period.endMicros(), declaredCompleteUntilMicros);
+  }
+
   private List<Interval> removeLostPeriods(List<Interval> periods) {
     List<Interval> kept = new ArrayList<>(periods);
-    kept.removeIf(period -> loss != null && period.endMicros() < loss.endMicros());
+    kept.removeIf(this::isLost);
     return kept;
   }
 
-  /** Starts the history at {@code sinceMicros}, or with the stated periods that reach that time. */
+  /**
+   * Starts the history at {@code sinceMicros}, or with the stated periods that reach that time.
+   * Lost periods stay detached, until a declaration waives the loss.
+   */
   private void setOrigin(long sinceMicros, List<Interval> addedPeriods) {
     List<Interval> periods = removeLostPeriods(baseline.detachedPeriods());
     periods.addAll(addedPeriods);
     periods.add(new Interval(sinceMicros, Long.MAX_VALUE));
     List<Interval> joined = Interval.merge(periods, 0);
-    int lastIndex = joined.size() - 1;
+    List<Interval> detached =
+        Stream.concat(
+                baseline.detachedPeriods().stream().filter(this::isLost),
+                joined.subList(0, joined.size() - 1).stream())
+            .toList();
     baseline =
         baseline
             .with()
-            .completeSinceMicros(joined.get(lastIndex).startMicros())
+            .completeSinceMicros(joined.getLast().startMicros())
             .detachedPeriods(
-                joined.subList(Math.max(0, lastIndex - MAX_DETACHED_PERIOD_COUNT), lastIndex))
+                detached.subList(
+                    Math.max(0, detached.size() - MAX_DETACHED_PERIOD_COUNT), detached.size()))
             .build();
   }
 

@@ -1,0 +1,3 @@
+# Closing a later input first hid the pause before it
+
+**Found by** an independent test of clients and connectors. It has the cause, the fix and the test of [closing-push-input-hides-gap](closing-push-input-hides-gap.md).
