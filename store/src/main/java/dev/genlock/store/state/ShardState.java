@@ -377,7 +377,6 @@ public final class ShardState {
       if (loadedBefore.contains(source.getId()) && !loaded.contains(source.getId())) {
         SourceTable droppedRows = source.rows;
         source.rows = memory.createSourceTable(random.nextLong());
-        publishViews(source);
         dropStagedRows(source);
         droppedRows.drop();
       }
@@ -611,8 +610,12 @@ public final class ShardState {
   private void completeView(ShardView view, long backfillEpoch) {
     view.completedEpoch = backfillEpoch;
     ShardTable source = getOrCreateSource(view.getSourceId());
-    long version = heldSources.contains(source.getId()) ? backfillEpoch : 0;
-    source.rows.publishTo(completeViews, view.getId(), version, source.versionId);
+    if (heldSources.contains(source.getId())) {
+      source.rows.publishTo(completeViews, view.getId(), backfillEpoch, source.versionId);
+    } else {
+      // Publishing each dropped source's empty table would rebuild the directory each time.
+      completeViews.remove(view.getId());
+    }
   }
 
   /** A source is dropped only after its views. */
