@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One node, which answers 2 reads per millisecond of virtual time, is the reader of every shard.
@@ -140,6 +142,27 @@ class OverloadTest extends ClientFixture {
     loop.runForMillis(3000);
 
     assertThat(outcomes.latencies).hasSize(5000).allMatch(millis -> millis < 20);
+  }
+
+  /** A new process that shares a CPU sees such round trips while it loads and compiles its code. */
+  @ParameterizedTest
+  @CsvSource({"200, 20", "700, 20", "200, 40", "700, 55"})
+  void delayThatEndsWithinTheTargetFailsNoRead(int peakDelayMillis, int baseDelayMillis) {
+    readers.clear();
+    connect(ClientOptions.DEFAULT.withReadTimeout(Duration.ofSeconds(1)));
+    readers.add(openReader());
+    List<Outcomes> outcomes = new ArrayList<>();
+
+    for (int step = -20; step < 480; step++) {
+      getNode("a").replyDelayMillis =
+          step < 0 ? baseDelayMillis : Math.max(baseDelayMillis, peakDelayMillis - 6 * step);
+      outcomes.add(offerReads(1, 1));
+      loop.runForMillis(11);
+    }
+    loop.runForMillis(2000);
+
+    assertThat(outcomes).flatMap(Outcomes::errors).isEmpty();
+    assertThat(outcomes).flatMap(Outcomes::latencies).hasSize(500);
   }
 
   @Test

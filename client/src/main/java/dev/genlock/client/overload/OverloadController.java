@@ -35,7 +35,10 @@ public final class OverloadController {
   private long windowFullNanos;
   private long sheddingEndNanos;
 
-  /** The replies that met no queue since the last standing one. Each adds a read to the window. */
+  /**
+   * The replies within the target delay since the last standing queue. Each adds a read to the
+   * window, because a delay that was not this client's queue leaves the rate far too low.
+   */
   private long slowStartCount;
 
   private long answeredCount;
@@ -156,7 +159,7 @@ public final class OverloadController {
       slowStartCount = 0;
       rate.recordCongestion(
           (double) (answeredCount - answeredCountAtSend) / roundTripNanos, nowNanos);
-    } else if (roundTripNanos < targetNanos / 4) {
+    } else if (roundTripNanos <= targetNanos) {
       slowStartCount++;
     }
   }
