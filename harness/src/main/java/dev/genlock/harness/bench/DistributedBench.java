@@ -95,8 +95,10 @@ public final class DistributedBench {
         // Otherwise the first young collections of the run would copy all that the start created.
         System.gc();
         startTime = chooseStartTime.get();
-        startNanos = waitForStart(startTime, spec.measurement());
+        // The run is set up before startNanos. Its class loading would delay the first reads.
+        startNanos = computeStartNanos(startTime, spec.measurement());
         if (rollouts != null) {
+          RunSchedule.sleepUntil(startNanos);
           rollouts.start();
         }
         startNanos = runRates(spec, runner, rates, startNanos, rollouts, runs);
@@ -111,17 +113,15 @@ public final class DistributedBench {
     Files.write(resultFile, JsonCodec.getMapper().writeValueAsBytes(result));
   }
 
-  /** Returns {@code startTime} on the monotonic clock, once it has come. */
-  private static long waitForStart(Instant startTime, WorkloadSpec.Measurement measurement) {
+  /** Returns {@code startTime} on the monotonic clock. */
+  private static long computeStartNanos(Instant startTime, WorkloadSpec.Measurement measurement) {
     Duration delay = Duration.between(Instant.now(), startTime);
     if (delay.plusSeconds(measurement.warmupSeconds() / 2).isNegative()) {
       throw GenlockException.invalidArgument(
           "start time %s passed %d s before this worker was ready; give a later one"
               .formatted(startTime, delay.negated().toSeconds()));
     }
-    long startNanos = System.nanoTime() + delay.toNanos();
-    RunSchedule.sleepUntil(startNanos);
-    return startNanos;
+    return System.nanoTime() + delay.toNanos();
   }
 
   /** Adds one run for each rate to {@code runs}, and returns when a further one would start. */

@@ -75,6 +75,8 @@ public final class PoissonDriver {
     this.random = random;
     this.operation = operation;
     windows = new Window[schedule.getWindowCount() + 1];
+    // The first call would otherwise wait until the classes of the statistics are loaded.
+    windows[0] = new Window();
 
     nextNanos = schedule.startNanos();
     scheduleNextCall();
