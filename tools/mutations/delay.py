@@ -26,8 +26,8 @@ MUTATIONS = [
         [
             (
                 "ShardState",
-                "heldSources.contains(source.getId()) ? backfillEpoch : 0",
-                "backfillEpoch",
+                "if (heldSources.contains(source.getId())) {",
+                "if (true) {",
             )
         ],
     ),
