@@ -48,15 +48,11 @@ public record Baseline(
   }
 
   Baseline withSnapshot(long dateMicros, @Nullable Long sinceMicros) {
-    return new Baseline(
-        true,
-        dateMicros,
-        newestEventMicros,
-        sinceMicros,
-        hasFixedStart,
-        detachedPeriods,
-        laterPeriods,
-        newestLoadedEventMicros);
+    return with()
+        .complete(true)
+        .snapshotMicros(dateMicros)
+        .completeSinceMicros(sinceMicros)
+        .build();
   }
 
   Baseline addLoadedEvent(long eventMicros) {
