@@ -12,4 +12,4 @@
 
 **Cost.** One scan of each source that has a retention. `Source.maxRetentionMicros` is a new field of the index, and 0 if absent.
 
-**What remains** (`history-lacks-earlier-retention`). Nothing stored tells that a retention was shortened under 0.4.0, so no code can tell that case from an unchanged one, and its test in `KeyTimelineTest` is expected to fail. Refusing both would make every expired row of such a history `INCOMPLETE`, which for a source of sessions is most labels.
+**What remains.** [A retention that was shortened under 0.4.0](history-lacks-earlier-retention.md).

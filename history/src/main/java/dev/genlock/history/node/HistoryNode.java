@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class HistoryNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryNode.class);
   private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
+  private static final int MAX_AUDIT_ENTRY_COUNT = 10_000;
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(3);
 
@@ -80,6 +81,7 @@ public final class HistoryNode implements AutoCloseable {
       HistoryNode node = new HistoryNode(client, output, url, meters);
       repeatUntilAvailable(node.reporter::sendReport);
       repeatUntilAvailable(node::followErasures);
+      repeatUntilAvailable(node::fetchEarlierRetentions);
       repeatUntilAvailable(node::followSources);
       node.startTasks();
       Gauge.builder(
@@ -99,6 +101,14 @@ public final class HistoryNode implements AutoCloseable {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
       }
+    }
+  }
+
+  private void fetchEarlierRetentions() throws InterruptedException {
+    for (HistoryIndex.Source source : catalog.listSourcesWithoutRetentions()) {
+      AdminRequest.GetHistory request =
+          new AdminRequest.GetHistory(source.getName().toString(), MAX_AUDIT_ENTRY_COUNT);
+      catalog.addEarlierRetentions(source, feed.callAdmin(request).entries());
     }
   }
 

@@ -1,15 +1,19 @@
 package dev.genlock.history.node;
 
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.history.file.HistoryIndex;
 import dev.genlock.history.file.HistoryIndex.Source;
 import dev.genlock.history.file.Tables;
 import dev.genlock.history.file.WatermarkSample;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.serving.ClientReply;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,12 +21,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The node's copy of the cluster's sources and keyspaces. It records the sources and their
  * watermarks. Thread-safe.
  */
 final class SourceCatalog {
+  /** The summary that release 0.4.0 wrote, with the generation and its former retention. */
+  private static final Pattern RETENTION_CHANGE =
+      Pattern.compile("retention of (\\S+) from (\\S+) to \\S+");
+
   private final HistoryWriter writer;
   private final Map<Integer, WatermarkSample> lastSamples = new HashMap<>();
   private Map<Integer, Source> sources = new TreeMap<>();
@@ -78,6 +89,35 @@ final class SourceCatalog {
         .mapToLong(Keyspace::forcedRecoveryEpoch)
         .max()
         .orElse(0);
+  }
+
+  /** Returns the sources that can expire rows, and whose earlier retentions are not recorded. */
+  synchronized List<Source> listSourcesWithoutRetentions() {
+    return sources.values().stream()
+        .filter(source -> source.maxRetentionMicros() == 0)
+        .filter(source -> source.definition().retention() != null)
+        .filter(source -> !source.definition().isEventSource())
+        .toList();
+  }
+
+  /**
+   * Records the retentions that {@code source} had since its history began. An index of release
+   * 0.4.0 has only the newest, but {@code changes} from the registry's audit log name the others.
+   */
+  synchronized void addEarlierRetentions(Source source, List<HistoryReply.Entry> changes) {
+    Source updated = source;
+    for (HistoryReply.Entry change : changes) {
+      Matcher matcher = RETENTION_CHANGE.matcher(change.summary());
+      if (matcher.matches()
+          && matcher.group(1).equals(source.getName().toString())
+          && Timestamps.toMicros(change.time()) >= source.startMicros()) {
+        Duration retention = Durations.parse(matcher.group(2));
+        long micros = retention == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(retention);
+        updated = updated.withMaxRetentionMicros(Math.max(micros, updated.maxRetentionMicros()));
+      }
+    }
+    sources = new TreeMap<>(sources);
+    sources.put(source.id(), updated);
   }
 
   synchronized void applyReply(ClientReply.Sources reply) {

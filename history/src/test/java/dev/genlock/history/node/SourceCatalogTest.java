@@ -11,15 +11,19 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.history.file.HistoryDirectory;
 import dev.genlock.location.DataLocation;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.serving.ClientReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceCatalogTest {
   private static final List<EntityDefinition> ENTITIES =
@@ -62,6 +66,36 @@ class SourceCatalogTest {
 
     assertThat(openDirectory().readNewestIndex().sources().getFirst().computeMaxRetentionMicros())
         .isEqualTo(30_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retention of stats@1 from 1d to 5s, 86400000000",
+    "retention of stats@1 from never to 5s, 9223372036854775807",
+    "retention of stats@1 from 2s to 5s, 5000000",
+    "retention of stats@2 from 1d to 5s, 5000000",
+    "max_lag of stats@1 from 1d to 5s, 5000000"
+  })
+  void auditLogGivesTheRetentionsThatAnIndexLacks(String summary, long expectedMicros)
+      throws IOException, InterruptedException {
+    applyLayout(List.of(), List.of(createSource(Duration.ofSeconds(5))));
+    SourceCatalog catalog = new SourceCatalog(HistoryWriter.open(openDirectory(), "cluster", 0));
+
+    catalog.addEarlierRetentions(
+        catalog.listSourcesWithoutRetentions().getFirst(),
+        List.of(
+            new HistoryReply.Entry(
+                1,
+                Instant.ofEpochSecond(1),
+                "",
+                "change setting",
+                summary,
+                List.of(),
+                null,
+                null)));
+
+    assertThat(catalog.awaitSources(-1).get(1).computeMaxRetentionMicros())
+        .isEqualTo(expectedMicros);
   }
 
   private static SourceGeneration createSource(@Nullable Duration retention) {
