@@ -673,6 +673,12 @@ class EventSourceTest extends DataVersionFixture {
     assertCompleteSince(since);
   }
 
+  @Test
+  @ExpectedToFail(value = "switch-to-pushes-makes-false-gap", withExceptions = AssertionError.class)
+  void pushesThatContinueASessionLeaveNoGapUnderAFiniteMaxLag() {
+    successorWithoutAPauseLeavesNoGap("1m", "old push close:old push");
+  }
+
   /** Returns the end of the pause. Each producer runs for over {@code max_idle}. */
   private Instant runInputSteps(String maxLag, String steps) {
     apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: " + maxLag));
