@@ -117,6 +117,18 @@ public record SourceGeneration(
         .reduce(getMaxLagMicros(), Math::min);
   }
 
+  /**
+   * Returns the longest pause within one reported period of pushes. For events it is at most {@code
+   * max_idle}, so that a period shows a stream and not several repairs.
+   */
+  public long computeMaxActivityPauseMicros(Map<Integer, SourceGeneration> sources) {
+    long maxLagMicros = computeFedMaxLagMicros(sources);
+    return definition.isEventSource()
+        ? Math.min(
+            maxLagMicros, TimeUnit.MICROSECONDS.convert(definition.requireEvents().maxIdle()))
+        : maxLagMicros;
+  }
+
   /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */
   public long getRetentionFloorMicros(long nowMicros) {
     return definition.computeRetentionFloorMicros(

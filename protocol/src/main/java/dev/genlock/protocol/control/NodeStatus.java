@@ -141,8 +141,8 @@ public record NodeStatus(
    *
    * @param newestEventTimeMicros of the rows that are not deletes, or {@code Long.MIN_VALUE}
    * @param activity the most recent periods of cluster time in which pushes advanced a key with no
-   *     silence longer than {@code max_lag}, in ascending order. Each shard keeps them until the
-   *     registry has recorded them.
+   *     silence longer than {@code max_lag} or {@code max_idle}, in ascending order. Each shard
+   *     keeps them until the registry has recorded them.
    * @param comparison the result of the requested comparisons whose target it is
    * @param directWriteMicros the last write of any kind that named this generation; null if there
    *     was none since the upgrade to release 0.3.0

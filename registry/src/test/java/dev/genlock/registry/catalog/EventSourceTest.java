@@ -907,6 +907,26 @@ class EventSourceTest extends DataVersionFixture {
   }
 
   @Test
+  void lateStreamWhoseFirstReportComesLateCountsFromItsFirstPush() {
+    apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 70m"));
+    Instant since = getNow().minus(DAY);
+    loadEvents(since, getNow().minus(HOUR));
+    long startMicros = host.getClusterTimeMicros();
+    advanceTime(HOUR);
+    saveRow(1, getNow())
+        .getLast()
+        .activity
+        .add(new NodeStatus.Interval(startMicros, host.getClusterTimeMicros()));
+    advanceTime(MINUTE);
+
+    assertCompleteSince(since);
+    assertWatermark(getNow());
+    assertThat(findSource(1).computeMaxActivityPauseMicros(host.getImage().sources()))
+        .as("shards must not join repairs that are over max_idle apart")
+        .isEqualTo(MINUTE.multipliedBy(10).toNanos() / 1000);
+  }
+
+  @Test
   void repairPushDoesNotAdvanceTheWatermarkOfALoadedSource() {
     apply(DEFINITIONS.replace("max_lag: 1m", "max_lag: 2d"));
     Instant asOf = getNow().minus(DAY);

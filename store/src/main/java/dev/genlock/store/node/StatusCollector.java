@@ -148,7 +148,8 @@ final class StatusCollector {
       sources.merge(
           source.id(),
           report,
-          (first, second) -> first.merge(second, source.computeFedMaxLagMicros(image.sources())));
+          (first, second) ->
+              first.merge(second, source.computeMaxActivityPauseMicros(image.sources())));
     }
   }
 

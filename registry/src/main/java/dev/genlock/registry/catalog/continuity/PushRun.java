@@ -11,22 +11,18 @@ import java.util.List;
  * @param endMicros the last push
  */
 public record PushRun(long startMicros, long endMicros, boolean isStream) {
-  /**
-   * Returns the run of repairs after {@code periods}, of which only the bounds are known pushes.
-   */
+  /** Returns the run of repairs after {@code periods}, none of which has a pause over max_idle. */
   PushRun addRepairs(List<Interval> periods, long maxIdleMicros) {
     PushRun run = this;
     for (Interval period : Interval.merge(periods, 0)) {
-      run = run.addRepair(period.startMicros(), maxIdleMicros);
-      run = run.addRepair(period.endMicros(), maxIdleMicros);
+      run =
+          new PushRun(
+              period.startMicros() > run.endMicros + maxIdleMicros
+                  ? period.startMicros()
+                  : run.startMicros,
+              Math.max(run.endMicros, period.endMicros()),
+              false);
     }
     return run;
-  }
-
-  private PushRun addRepair(long timeMicros, long maxIdleMicros) {
-    return new PushRun(
-        timeMicros > endMicros + maxIdleMicros ? timeMicros : startMicros,
-        Math.max(endMicros, timeMicros),
-        false);
   }
 }

@@ -25,7 +25,7 @@ final class StatusTotals {
       if (source != null) {
         sources.put(
             source.id(),
-            getSource(source.id()).merge(part, source.computeFedMaxLagMicros(generations)));
+            getSource(source.id()).merge(part, source.computeMaxActivityPauseMicros(generations)));
       }
     }
     status.views().forEach(part -> views.merge(part.viewId(), part, NodeStatus.View::merge));

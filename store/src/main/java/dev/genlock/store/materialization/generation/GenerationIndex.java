@@ -253,7 +253,8 @@ public final class GenerationIndex {
     SourceGeneration generation = image.sources().get(sourceId);
     if (generation != null) {
       IndexedSource source =
-          IndexedSource.create(generation, generation.computeFedMaxLagMicros(image.sources()));
+          IndexedSource.create(
+              generation, generation.computeMaxActivityPauseMicros(image.sources()));
       sources.put(sourceId, source);
       generation
           .dataVersions()

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param otherEntities those of the other groupings of an event source, whose ids are the last
  *     columns
- * @param maxLagMicros the least {@code max_lag} of the generations that its writes update
+ * @param maxLagMicros see {@link SourceGeneration#computeMaxActivityPauseMicros}
  * @param served the newest sealed version. A primary switches to it before it writes any row.
  * @param staged the version that is LOADING or MERGING
  * @param archived the others, the most recently replaced first
