@@ -32,8 +32,8 @@ Each transaction of 11 catalog test classes was also decoded and compared with t
 **`recover-key-conflicts-after-upgrade`, fixed.** `shard recover` gained a field that changed its request hash, so its repeat under a key of 0.3.0 got `CONFLICT`.
 Fifteen other keyed calls were repeated across the upgrade. None took effect again, and only a correction got a new refusal, as documented. Test: `IdempotencyKeysTest`.
 
-**`upgrade-exhausts-small-heap`, open.** With 289,484 keyed writes and `--memory 300m`, 0.3.0 starts and uses 69 MB of its heap, and 0.4.0 exits with `OutOfMemoryError`. With 600m the same directory converts.
-The leader's trial conversion holds the old state, a copy of it and its JSON tree at once. The fix is to stream the write ledger instead of putting it into the tree. Test: `MigrationMemoryTest`, expected to fail.
+**`upgrade-exhausts-small-heap`, [fixed later](bugs/upgrade-exhausts-small-heap.md).** With 289,484 keyed writes and `--memory 300m`, 0.3.0 starts and uses 69 MB of its heap, and 0.4.0 exits with `OutOfMemoryError`. With 600m the same directory converts.
+The leader's trial conversion holds the old state, a copy of it and its JSON tree at once. The fix is to stream the write ledger instead of putting it into the tree.
 
 ## Regression scripts
 

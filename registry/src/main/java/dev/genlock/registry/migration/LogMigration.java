@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -40,7 +39,8 @@ public final class LogMigration {
       ImageDelta image,
       @Nullable Timelines timelines) {}
 
-  private final Release3Registry registry = new Release3Registry();
+  /** Null once the state is converted. */
+  private @Nullable Release3Registry registry = new Release3Registry();
 
   /** Returns whether a log entry or a snapshot is of release 0.3.0 or earlier. */
   public static boolean hasOldFormat(byte[] bytes) {
@@ -50,22 +50,26 @@ public final class LogMigration {
   /** Returns a migration that continues from an old snapshot. */
   public static LogMigration fromSnapshot(byte[] snapshot) {
     LogMigration migration = new LogMigration();
-    migration.registry.installSnapshot(snapshot);
+    migration.getRegistry().installSnapshot(snapshot);
     return migration;
   }
 
   public void applyEntry(byte[] entry) {
-    registry.applyEntry(entry);
+    getRegistry().applyEntry(entry);
   }
 
   /** Returns a function that encodes the present state in the old format, on any thread. */
   public Supplier<byte[]> captureSnapshot() {
-    return registry.captureSnapshot();
+    return getRegistry().captureSnapshot();
   }
 
-  /** Converts a copy of the state, and throws if that fails. */
+  /**
+   * Converts a copy of the state, and throws if that fails. The copy lacks the write ledger, which
+   * may fill most of the heap, and whose entries need only be decoded.
+   */
   public void checkConversion() {
-    RegistrySnapshot.decode(fromSnapshot(captureSnapshot().get()).convertState().encode());
+    byte[] copy = new SplitSnapshot(captureSnapshot().get()).encodeWithoutWrites();
+    RegistrySnapshot.decode(fromSnapshot(copy).convertState().encode());
   }
 
   /**
@@ -73,12 +77,12 @@ public final class LogMigration {
    * transactions that were computed on an empty state.
    */
   public RegistrySnapshot convertState() {
-    ObjectNode tree = registry.upgradeSnapshot();
-    JsonNode catalog = tree.remove("catalog");
+    SplitSnapshot old = getRegistry().upgradeSnapshot();
+    // The heap need not hold the old and the new write ledger at once.
+    registry = null;
+    ObjectNode tree = old.tree;
     CatalogConversion.convertCatalog(
-        catalog.asObject(),
-        tree.get("image").asObject(),
-        tree.get("clusterTimeMicros").longValue());
+        old.catalog, tree.get("image").asObject(), tree.get("clusterTimeMicros").longValue());
     Snapshot snapshot = MessageCodec.decodeTree(tree, Snapshot.class);
     ClusterMetadata metadata =
         new ClusterMetadata(
@@ -95,8 +99,12 @@ public final class LogMigration {
             1,
             metadata,
             ClusterImage.EMPTY.apply(snapshot.image),
-            CatalogTables.decodeTree(catalog)),
+            CatalogTables.decodeTree(old.catalog, CorrectionLedgerStep.convertEntries(old.writes))),
         snapshot.clusterTimeMicros,
         List.of());
+  }
+
+  private Release3Registry getRegistry() {
+    return Objects.requireNonNull(registry, "the migration has ended");
   }
 }

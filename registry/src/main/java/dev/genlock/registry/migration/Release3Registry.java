@@ -64,10 +64,10 @@ final class Release3Registry {
   }
 
   /**
-   * Returns the tree of a snapshot at cluster version 3, after which this object is unusable. The
-   * epoch stays, because a salvage compares it with those of the store nodes.
+   * Returns a snapshot at cluster version 3, after which this object is unusable. The epoch stays,
+   * because a salvage compares it with those of the store nodes.
    */
-  ObjectNode upgradeSnapshot() {
+  SplitSnapshot upgradeSnapshot() {
     Object image = call(state, "getImage");
     Object editor = classes.createObject(IMAGE_EDITOR, image);
     if ((int) call(image, "clusterVersion") < CLUSTER_VERSION) {
@@ -81,12 +81,11 @@ final class Release3Registry {
             classes.getStaticField("core.image.ClusterImage", "EMPTY"));
     byte[] imageBytes =
         (byte[]) classes.callStatic("protocol.codec.MessageCodec", "encode", wholeImage);
-    ObjectNode snapshot = decodeVersionedTree(captureSnapshot().get());
-    snapshot.set(
+    SplitSnapshot snapshot = new SplitSnapshot(captureSnapshot().get());
+    snapshot.tree.set(
         "image",
         MessageCodec.decode(imageBytes, ObjectNode.class)
             .put("epoch", (long) call(image, "epoch")));
-    snapshot.set("catalog", decodeVersionedTree(snapshot.get("catalog").binaryValue()));
     return snapshot;
   }
 
@@ -123,9 +122,5 @@ final class Release3Registry {
         call(views, "put", call(view, "withRelease1Limits"));
       }
     }
-  }
-
-  private static ObjectNode decodeVersionedTree(byte[] bytes) {
-    return MessageCodec.decodeVersioned(bytes[0], bytes, ObjectNode.class);
   }
 }

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.registry.catalog.state.WriteLedger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -22,7 +22,6 @@ class MigrationMemoryTest {
   private static final String OPENED = "release 0.3.0 has opened the snapshot";
 
   @Test
-  @ExpectedToFail(value = "upgrade-exhausts-small-heap", withExceptions = AssertionError.class)
   void conversionFitsIntoTheHeapThatHeldTheOldState(@TempDir Path directory) throws Exception {
     Path snapshot = Files.write(directory.resolve("snapshot"), createSnapshotWithKeyedWrites());
 
@@ -50,6 +49,8 @@ class MigrationMemoryTest {
     LogMigration migration = LogMigration.fromSnapshot(Files.readAllBytes(Path.of(arguments[0])));
     System.out.println(OPENED);
     migration.checkConversion();
+    WriteLedger ledger = migration.convertState().state().catalog().writes();
+    checkState(ledger.entries().size() == WRITE_COUNT, "%s entries", ledger.entries().size());
   }
 
   private static byte[] createSnapshotWithKeyedWrites() throws IOException {

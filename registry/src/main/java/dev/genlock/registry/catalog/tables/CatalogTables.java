@@ -29,9 +29,18 @@ public record CatalogTables(
           AuditLog.EMPTY,
           TreePMap.empty());
 
-  /** Returns the tables of a {@link CatalogSnapshot} that a migration has converted. */
-  public static CatalogTables decodeTree(JsonNode snapshot) {
-    return MessageCodec.decodeTree(snapshot, CatalogSnapshot.class).toTables();
+  /**
+   * Returns the tables of a {@link CatalogSnapshot} that a migration has converted, with {@code
+   * writes} as the ledger.
+   */
+  public static CatalogTables decodeTree(JsonNode snapshot, List<WriteLedger.Entry> writes) {
+    CatalogTables tables = MessageCodec.decodeTree(snapshot, CatalogSnapshot.class).toTables();
+    return new CatalogTables(
+        tables.state,
+        tables.replies,
+        WriteLedger.fromEntries(writes),
+        tables.auditLog,
+        tables.reservations);
   }
 
   /** Adds to the history that store nodes failed or returned. */
