@@ -21,7 +21,9 @@ class LargeKeyRestartTest extends EventClusterFixture {
 
   private FeatureReader reader;
 
-  /** The summary takes longer to build than the read timeout. */
+  /**
+   * Wide rows shorten the slices of a build, so the three summaries take about 3 s of virtual time.
+   */
   @BeforeEach
   void writeEvents() {
     batchBytes = 64 << 10;
@@ -38,11 +40,14 @@ class LargeKeyRestartTest extends EventClusterFixture {
             .formatted(features));
     reader = openReadyView("sums", 1);
     long nowMicros = client.getClusterTimeMicros();
-    writeRows(
-        IntStream.range(0, EVENT_COUNT)
-            .mapToObj(id -> new Sale(0, null, nowMicros - id, id, 1.0).toRow())
-            .toList());
-    runForMillis(3000);
+    String shop = "x".repeat(740);
+    for (int firstId = 0; firstId < 3 * EVENT_COUNT; firstId += 1000) {
+      writeRows(
+          IntStream.range(firstId, firstId + 1000)
+              .mapToObj(id -> new Sale(id % 3, shop + id % 500, nowMicros - id, id, 1.0).toRow())
+              .toList());
+    }
+    runForMillis(5000);
   }
 
   @Test
