@@ -3,6 +3,7 @@
 **Found by** following a report that retiring sources on a full disk, which is the remedy that refusals name, ended in `No space left on device`.
 
 **How it showed.** In the simulator, half of the rows on full disks were retired. A stream into the freed space was then not acknowledged for 30 s, and a replace load that fitted was refused.
+One run on a real disk of 1,500 MiB did not show it, probably because the urgent checkpoints after a large drop outran the load.
 
 **Cause.** The budget compared the capacity with the present tables. The dropped rows stay in the old checkpoints until each shard has written a new one, so the log was allowed to grow into space that was still in use.
 
