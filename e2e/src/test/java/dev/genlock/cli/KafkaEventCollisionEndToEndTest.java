@@ -1,5 +1,10 @@
 package dev.genlock.cli;
 
+import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Future;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureReader;
@@ -9,24 +14,23 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Events of two restaurants have one time and id in the same zone. Record timestamps order them,
- * and each restaurant has its own partition unless {@code onlyPartition} is set. Under {@code
- * tie_order: offset}, records have no key.
+ * and each restaurant has its own partition unless {@code onlyPartition} is set. Under {@code tie_order: offset}, records have no key.
  */
 class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   private static final int MARKER_ID = 100;
+  private static final int BULK_EVENT_COUNT = 110_000;
+
+  /** Leaves a busy machine the time for a bulk move. */
+  private static final Duration SAVE_TIMEOUT = TIMEOUT.multipliedBy(4);
 
   private FeatureReader zones;
   private boolean hasRecordKeys;
@@ -119,6 +123,21 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
     assertTotal(10);
   }
 
+  /** More events precede their retractions than the node keeps in memory. */
+  @Test
+  void bulkMoveIsReadAgainOnceItsRetractionsAreSaved() throws Exception {
+    createEventSource();
+    onlyPartition = 0;
+    sendBulk(0, 0, "\"amount\": 1");
+    readAllRecords("kafka");
+    sendBulk(1, 6, "\"amount\": 2");
+    sendBulk(0, 5, "\"_delete\": true");
+
+    readAllRecords("kafka");
+
+    assertTotal(2 * BULK_EVENT_COUNT);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"2h", "10m"})
   void movedEventWaitsForItsRetractionAndAReplayIsAccepted(String firstRetention) throws Exception {
@@ -198,7 +217,7 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   }
 
   private void waitUntilSaved(String writer, long expectedCount) {
-    waitUntil(() -> assertThat(sumSavedPositions(writer)).isEqualTo(expectedCount));
+    await().pollInSameThread().atMost(SAVE_TIMEOUT).untilAsserted(() -> assertThat(sumSavedPositions(writer)).isEqualTo(expectedCount));
   }
 
   private long sumSavedPositions(String writer) {
@@ -228,6 +247,13 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
 
   private void sendFields(int restaurant, int millis, int id, String fields) throws Exception {
     startSend(restaurant, millis, id, fields).get();
+  }
+
+  private void sendBulk(int restaurant, int millis, String fields) throws Exception {
+    for (int id = 1; id < BULK_EVENT_COUNT; id++) {
+      var _ = startSend(restaurant, millis, id, fields);
+    }
+    sendFields(restaurant, millis, 0, fields);
   }
 
   private Future<?> startSend(int restaurant, int millis, int id, String fields) {

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * The records of events that the first grouping serves, but a later one could not save, because it
  * holds another event or a retraction under their time and id. An unread record of another
  * partition usually resolves that, as when an event has moved. So they are written again until they
- * are saved or superseded, and no checkpoint passes them. Not thread-safe.
+ * are saved or superseded, and no checkpoint passes them. If they are too many to keep, they are
+ * read again once the rest of the topic is saved. Not thread-safe.
  */
 final class ContestedEvents {
   private static final Logger LOG = LoggerFactory.getLogger(ContestedEvents.class);
@@ -37,24 +38,54 @@ final class ContestedEvents {
   private @Nullable KafkaResumeState waitingState;
   private long waitingSinceMicros;
 
-  ContestedEvents(IngestContext context) {
+  /** When this pass, or the one whose records it reads again, discarded them. */
+  private long discardMicros;
+
+  private boolean hasDiscardedRecords;
+  private boolean needsReread;
+
+  /** {@code previous} belongs to the previous pass of this process, if any. */
+  ContestedEvents(IngestContext context, @Nullable ContestedEvents previous) {
     this.context = context;
+    discardMicros = previous != null && previous.needsReread ? previous.discardMicros : Long.MIN_VALUE;
   }
 
-  /** Throws {@link RecordStopException} beyond the limit, which only colliding ids reach. */
+  /** Returns whether a new pass must start from the safe state. */
+  boolean needsReread() {
+    return needsReread;
+  }
+
+  /**
+   * Throws {@link RecordStopException} if the records that were read again still exceed the limit,
+   * although the topic's retractions are saved.
+   */
   void addRecords(List<PositionedRecord> records) {
+    if (hasDiscardedRecords) {
+      return;
+    }
     laterRecords.addAll(records);
-    if (earlierRecords.size() + laterRecords.size() > MAX_RECORD_COUNT) {
+    if (earlierRecords.size() + laterRecords.size() <= MAX_RECORD_COUNT) {
+      return;
+    }
+    if (Objects.requireNonNull(safeState).interval().watermarkMicros() < discardMicros) {
       PositionedRecord record = records.getFirst();
       throw new RecordStopException(
           context.settings().topic(),
           record.partition(),
           record.offset(),
-          ("for over %d records, %s If ids are unique only for each key, correct the producer, start a"
+          ("for over %d records, %s Then start the node again. If ids are unique only for each key, correct the producer, start a"
                   + " new --writer with --start-from, and load the earlier events with --mode replace.")
               .formatted(MAX_RECORD_COUNT, describeProblem()),
           Progress.NONE);
     }
+    LOG.warn(
+        "Over {} events of topic {} wait for a retraction, so they will be read again",
+        MAX_RECORD_COUNT,
+        context.settings().topic());
+    hasDiscardedRecords = true;
+    discardMicros = context.getClusterMicros();
+    earlierRecords = List.of();
+    laterRecords = new ArrayList<>();
   }
 
   /** {@code writeRecords} returns those of its records that are still contested. */
@@ -68,7 +99,9 @@ final class ContestedEvents {
    * precede all records.
    */
   KafkaResumeState selectSafeState(KafkaResumeState state) {
-    if (earlierRecords.isEmpty() && laterRecords.isEmpty()) {
+    if (hasDiscardedRecords) {
+      needsReread = state.interval().watermarkMicros() > discardMicros;
+    } else if (earlierRecords.isEmpty() && laterRecords.isEmpty()) {
       safeState = state;
       waitingState = null;
     } else if (earlierRecords.isEmpty()) {

@@ -100,7 +100,7 @@ final class TopicIngester {
       LOG.warn("Discarded the offsets of topic {}, which lack a partition", getTopicName());
       return null;
     }
-    pass = new TopicPass(context, state, topic, tieOrder);
+    pass = new TopicPass(context, state, topic, tieOrder, pass);
     isAnnounced = false;
     observeSavedRecordTimes(state, topic);
     return pass;

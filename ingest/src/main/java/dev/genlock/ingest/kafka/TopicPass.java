@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a topic from a {@link KafkaResumeState} for as long as its id, its partition count and the
- * tie order stay the same. A change of them is handled like a restart, by a new instance. Not
+ * tie order stay the same. A change of them is handled like a restart, by a new instance, and so is a second read of {@link ContestedEvents}. Not
  * thread-safe.
  */
 final class TopicPass {
@@ -43,8 +43,12 @@ final class TopicPass {
 
   private Topic topic;
 
-  /** Throws {@link GenlockException} if {@code tieOrder} cannot order {@code topic}. */
-  TopicPass(IngestContext context, KafkaResumeState state, Topic topic, TieOrder tieOrder) {
+  /**
+   * Throws {@link GenlockException} if {@code tieOrder} cannot order {@code topic}.
+   *
+   * @param previous the pass that this process has ended at {@code state}, or null
+   */
+  TopicPass(IngestContext context, KafkaResumeState state, Topic topic, TieOrder tieOrder, @Nullable TopicPass previous) {
     this.context = context;
     this.topic = topic;
     this.tieOrder = tieOrder;
@@ -77,7 +81,7 @@ final class TopicPass {
             context.settings(), context.source().definition(), tieOrder, cursors.size());
     EarlierOrders earlierOrders =
         new EarlierOrders(context, tieOrder, topic, cursors, state.interval().firstStartMicros());
-    contestedEvents = new ContestedEvents(context);
+    contestedEvents = new ContestedEvents(context, previous == null ? null : previous.contestedEvents);
     pipeline =
         new BlockPipeline(
             context, new OrderCheck(context, tieOrder, earlierOrders), contestedEvents);
@@ -201,7 +205,8 @@ final class TopicPass {
   boolean canContinue(Topic current, TieOrder currentOrder) {
     return current.id().equals(topic.id())
         && current.ranges().size() == cursors.size()
-        && currentOrder == tieOrder;
+        && currentOrder == tieOrder
+        && !contestedEvents.needsReread();
   }
 
   /** Takes the topic's state, requested after {@code clusterMicros}, and repairs the positions. */
