@@ -46,7 +46,7 @@ final class GroupingTies {
       int offset = row.getRowOffset();
       Integer previous = previousOffsets.put(ByteBuffer.wrap(RowTies.encodeIdentity(row)), offset);
       if (previous != null && collisions.areDifferentEvents(block, offset, block, previous)) {
-        throw collisions.createRefusal(block, offset);
+        throw collisions.createRefusal();
       } else if (previous != null
           && RowHeader.isTombstone(block, previous)
           && movedIds.contains(getTimeAndId(row))) {

@@ -52,7 +52,7 @@ final class RetractionOrderCheck {
         if (RowHeader.isTombstone(block, Collections.max(lastOffsets.values(), order))) {
           for (int offset : lastOffsets.values()) {
             if (!RowHeader.isTombstone(block, offset)) {
-              throw groupings.get(groupingIndex).createRefusal(block, offset);
+              throw groupings.get(groupingIndex).createRefusal();
             }
           }
         }

@@ -1,11 +1,7 @@
 package dev.genlock.cli;
 
-import static org.awaitility.Awaitility.await;
-import org.junit.jupiter.api.Test;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Future;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.ingest.kafka.KafkaIngester;
@@ -14,16 +10,21 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Events of two restaurants have one time and id in the same zone. Record timestamps order them,
- * and each restaurant has its own partition unless {@code onlyPartition} is set. Under {@code tie_order: offset}, records have no key.
+ * and each restaurant has its own partition unless {@code onlyPartition} is set. Under {@code
+ * tie_order: offset}, records have no key.
  */
 class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   private static final int MARKER_ID = 100;
@@ -217,7 +218,10 @@ class KafkaEventCollisionEndToEndTest extends KafkaFixture {
   }
 
   private void waitUntilSaved(String writer, long expectedCount) {
-    await().pollInSameThread().atMost(SAVE_TIMEOUT).untilAsserted(() -> assertThat(sumSavedPositions(writer)).isEqualTo(expectedCount));
+    await()
+        .pollInSameThread()
+        .atMost(SAVE_TIMEOUT)
+        .untilAsserted(() -> assertThat(sumSavedPositions(writer)).isEqualTo(expectedCount));
   }
 
   private long sumSavedPositions(String writer) {

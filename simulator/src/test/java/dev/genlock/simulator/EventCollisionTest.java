@@ -142,6 +142,26 @@ class EventCollisionTest extends EventClusterFixture {
   }
 
   @Test
+  void movedEventThatTiesWithItsRetractionIsRefusedButATiedReplayIsAccepted() {
+    Map<String, Object> oldRow = first.toRow();
+    Map<String, Object> retraction = first.toRetraction();
+    Map<String, Object> newRow = second.toRow();
+    for (Map<String, Object> row : List.of(oldRow, retraction, newRow)) {
+      row.put("_created_time", Timestamps.toInstant(first.timeMicros() - 1000));
+    }
+    writeRows(List.of(oldRow));
+    writeRows(List.of(retraction));
+    writeRows(List.of(oldRow));
+
+    assertThatThrownBy(() -> awaitResult(sales.writeAsync(List.of(newRow))))
+        .hasMessageContaining("later _created_time");
+
+    newRow.put("_created_time", Timestamps.toInstant(first.timeMicros()));
+    writeRows(List.of(newRow));
+    assertThat(readSum()).isEqualTo(25.0);
+  }
+
+  @Test
   void collisionBesideTheRetractionOfAnotherEventIsRefused() {
     writeRows(List.of(first.toRow()));
     Map<String, Object> retraction =

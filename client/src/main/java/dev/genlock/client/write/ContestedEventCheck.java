@@ -119,9 +119,7 @@ final class ContestedEventCheck {
       row.next();
       if (!StreamOrigin.isPresent(part.block(), row.getRowOffset())
           && partResults.get(index).join().contestedRowIds().stream().anyMatch(liveIds::contains)) {
-        result.completeExceptionally(
-            Objects.requireNonNull(part.collisions())
-                .createRefusal(part.block(), row.getRowOffset()));
+        result.completeExceptionally(Objects.requireNonNull(part.collisions()).createRefusal());
         return;
       }
     }

@@ -44,13 +44,24 @@ public final class ContestedRows {
   }
 
   /**
+   * Returns whether {@code event} loses to {@code retraction} in a later grouping, where that may
+   * be the retraction of another first key. An older push does not count: it cannot wait for its
+   * own retraction to reach the first grouping.
+   */
+  public static boolean mayLoseToOtherRetraction(RowPosition event, RowPosition retraction) {
+    int order = event.compareIgnoringContent(retraction);
+    return order == 0 || (order < 0 && event.hasStreamOrigin());
+  }
+
+  /**
    * Returns whether a retraction would beat an event only by its offset, because their records have
    * one time. In a later grouping, the event may be the one that replaces the retracted event.
    */
   public static boolean isRetractionTie(RowPosition row, RowPosition stored) {
-    return row.isTombstone() != stored.isTombstone()
+    return row.isTombstone()
+        && !stored.isTombstone()
         && row.tieValue() == stored.tieValue()
         && StreamOrigin.isTime(row.tieValue())
-        && row.isTombstone() == (row.compareTo(stored) > 0);
+        && row.compareTo(stored) > 0;
   }
 }

@@ -74,16 +74,14 @@ public final class EventCollisions {
                 events.getGrouping().listEntityNames()));
   }
 
-  /** Returns the error for {@code row}. It quotes no value, because it may be logged. */
-  public GenlockException createRefusal(byte[] row, int offset) {
+  /** Returns the error for a push or load. It quotes no value, because it may be logged. */
+  public GenlockException createRefusal() {
     EventDefinition events = grouping.requireEvents();
     return GenlockException.invalidArgument(
-        ("%s has the time and %s of an event of another %s, so grouping %s of source %s would count only one of them;"
-                + " give each event an id that is unique in the source, or retract the other event first if it has moved")
+        ("an event has the time and %s of an event or retraction of another %s, so grouping %s of source %s would count only one of them;"
+                + " give each event an id that is unique in the source, or retract the other event first if it has moved,"
+                + " and give the new one a later _created_time than that retraction if it has one")
             .formatted(
-                StreamOrigin.isPresent(row, offset)
-                    ? "the event at offset " + StreamOrigin.getRecordOffset(row, offset)
-                    : "an event",
                 events.idField(),
                 String.join(" and ", events.groupings().get(0).listEntityNames()),
                 events.getGrouping().listEntityNames(),

@@ -47,7 +47,8 @@ final class ContestedEvents {
   /** {@code previous} belongs to the previous pass of this process, if any. */
   ContestedEvents(IngestContext context, @Nullable ContestedEvents previous) {
     this.context = context;
-    discardMicros = previous != null && previous.needsReread ? previous.discardMicros : Long.MIN_VALUE;
+    discardMicros =
+        previous != null && previous.needsReread ? previous.discardMicros : Long.MIN_VALUE;
   }
 
   /** Returns whether a new pass must start from the safe state. */

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a topic from a {@link KafkaResumeState} for as long as its id, its partition count and the
- * tie order stay the same. A change of them is handled like a restart, by a new instance, and so is a second read of {@link ContestedEvents}. Not
- * thread-safe.
+ * tie order stay the same. A change of them is handled like a restart, by a new instance, and so is
+ * a second read of {@link ContestedEvents}. Not thread-safe.
  */
 final class TopicPass {
   private final IngestContext context;
@@ -48,7 +48,12 @@ final class TopicPass {
    *
    * @param previous the pass that this process has ended at {@code state}, or null
    */
-  TopicPass(IngestContext context, KafkaResumeState state, Topic topic, TieOrder tieOrder, @Nullable TopicPass previous) {
+  TopicPass(
+      IngestContext context,
+      KafkaResumeState state,
+      Topic topic,
+      TieOrder tieOrder,
+      @Nullable TopicPass previous) {
     this.context = context;
     this.topic = topic;
     this.tieOrder = tieOrder;
@@ -81,7 +86,8 @@ final class TopicPass {
             context.settings(), context.source().definition(), tieOrder, cursors.size());
     EarlierOrders earlierOrders =
         new EarlierOrders(context, tieOrder, topic, cursors, state.interval().firstStartMicros());
-    contestedEvents = new ContestedEvents(context, previous == null ? null : previous.contestedEvents);
+    contestedEvents =
+        new ContestedEvents(context, previous == null ? null : previous.contestedEvents);
     pipeline =
         new BlockPipeline(
             context, new OrderCheck(context, tieOrder, earlierOrders), contestedEvents);

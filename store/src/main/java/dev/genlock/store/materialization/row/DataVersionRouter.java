@@ -214,8 +214,8 @@ public final class DataVersionRouter {
    * Returns the result of {@code row} if the order alone must not decide between it and {@code
    * storedRow}, or else null. Of two different events, only the writer can judge an earlier row,
    * which may be the replay of an event that has moved since, and a record of a stream, whose
-   * retraction may still come. A record that loses to a retraction may have lost to another
-   * event's. A later push is refused, because clients of 0.4.0 ignore a contested row.
+   * retraction may still come. A later push is refused, because clients of 0.4.0 ignore a contested
+   * row.
    */
   private @Nullable Result findObjection(IndexedSource source, boolean isChecked) {
     if (!isChecked && !source.collisions().isPossible()) {
@@ -234,8 +234,10 @@ public final class DataVersionRouter {
         return Result.COLLIDED;
       }
       isContested = true;
-    } else if (!wins && position.hasStreamOrigin() && !position.isTombstone()) {
-      isContested = stored.isTombstone();
+    } else if (stored.isTombstone() && !position.isTombstone()) {
+      return ContestedRows.mayLoseToOtherRetraction(position, stored)
+          ? Result.CONTESTED_LOSER
+          : null;
     } else {
       int tag = StreamOrigin.getWholeTag(row.bytes, row.offset);
       int storedTag = StreamOrigin.getWholeTag(storedRow.bytes, storedRow.offset);

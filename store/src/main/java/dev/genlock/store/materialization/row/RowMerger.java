@@ -60,7 +60,7 @@ public final class RowMerger {
               ? DataVersionRouter.Result.SAVED
               : router.addRow(state, write.kind, source, next, nowMicros);
       if (result == DataVersionRouter.Result.COLLIDED && source != null && write.refusal == null) {
-        write.refusal = source.collisions().createRefusal(next.getBuffer(), next.getRowOffset());
+        write.refusal = source.collisions().createRefusal();
       }
       if (!RowExpander.isProjection(next.getTableId())) {
         if (result == DataVersionRouter.Result.TIED) {
