@@ -14,3 +14,6 @@ Deciding the tie was rejected. Giving a retraction a lower tie value would let a
 **Test.** `KafkaEventCollisionEndToEndTest`. It replaces a test that expected the event to win the tie.
 
 **Cost.** No bytes, because the tag shares the field of the offset. A retraction is not contested by an event that an earlier release saved, or one whose partition [shares its tag](tie-across-topics-drops-moved-event.md).
+
+**The first reproduction** accepts the right count or an exit of the node, and so ends with "the node did not catch up". The script is wrong there: a held checkpoint gives readers what an exit gives, a lagging source and a logged remedy, and still lets the node read the repair.
+A copy passes that differs in one point: it also accepts the error "The watermark stays before", provided that the saved positions are short of the topic's end.
