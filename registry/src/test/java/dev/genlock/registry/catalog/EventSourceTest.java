@@ -644,6 +644,10 @@ class EventSourceTest extends DataVersionFixture {
     "1m, old repair old pause close:old new",
     "never, old repair old pause close:old new",
     "1m, old merge old pause close:old new",
+    "1m, merge pause new",
+    "never, merge pause new",
+    "1d, merge merge pause new",
+    "never, old repair old pause push close:old new",
   })
   void successorHidesNoPauseInAnyOrderOfCloses(String maxLag, String steps) {
     Instant resumed = runInputSteps(maxLag, steps);
@@ -665,6 +669,9 @@ class EventSourceTest extends DataVersionFixture {
     "never, old repair old close:old",
     "1m, old repair old close:old new",
     "1m, old merge old close:old new",
+    "1m, merge new",
+    "never, merge merge merge merge new",
+    "1d, merge merge merge merge new",
   })
   void successorWithoutAPauseLeavesNoGap(String maxLag, String steps) {
     Instant since = getNow().minus(DAY);
@@ -690,7 +697,10 @@ class EventSourceTest extends DataVersionFixture {
           advanceTime(HOUR);
           resumed = getNow();
         }
-        case "merge" -> loadUnstatedEvent(getNow(), getNow());
+        case "merge" -> {
+          advanceTime(MINUTE.multipliedBy(4));
+          loadUnstatedEvent(getNow(), getNow());
+        }
         case "repair" -> {
           push(1);
           advanceTime(SECOND.multipliedBy(3));

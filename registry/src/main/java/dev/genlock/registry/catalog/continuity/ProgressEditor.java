@@ -185,7 +185,28 @@ public final class ProgressEditor {
   }
 
   public void addInput(String name) {
-    inputs.putIfAbsent(name, InputInterval.UNSTARTED);
+    putInput(name, inputs.getOrDefault(name, InputInterval.UNSTARTED));
+  }
+
+  /** The first session takes over from merge loads, which then count like a closed input. */
+  private void putInput(String name, InputInterval interval) {
+    boolean hadPushInput =
+        inputs.isEmpty() && listStartedInputs().contains(SourceDefinition.PUSH_INPUT);
+    inputs.put(name, interval);
+    if (hadPushInput && streamStart != null && !createContinuity().hasPushInput()) {
+      long startMicros =
+          Math.max(
+              streamStart.getFirstMicros(SourceDefinition.PUSH_INPUT),
+              pushes.getResumedMicros(source.getMaxPushPauseMicros()));
+      streamStart =
+          streamStart
+              .restartPushes(startMicros)
+              .closeInput(
+                  SourceDefinition.PUSH_INPUT,
+                  pushes.getLastMicros(),
+                  listStartedInputs(),
+                  createContinuity().getMaxIdleMicros());
+    }
   }
 
   /** Records that the session opened at {@code openedMicros} has ended without a checkpoint. */
@@ -250,7 +271,7 @@ public final class ProgressEditor {
       fixHistoryStart();
     }
     recordWriteTime(nowMicros);
-    inputs.merge(input, interval, InputInterval::merge);
+    putInput(input, known == null ? interval : known.merge(interval));
   }
 
   /** Keeps where the history of an event source starts, before an input's start is forgotten. */

@@ -6,7 +6,6 @@ import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +53,10 @@ public record StreamStart(
     return startMicros;
   }
 
+  long getFirstMicros(String input) {
+    return inputFirstMicros.getOrDefault(input, firstMicros);
+  }
+
   boolean hasOwnStart(String input) {
     return inputFirstMicros.containsKey(input);
   }
@@ -77,13 +80,11 @@ public record StreamStart(
   StreamStart closeInput(
       String input, long untilMicros, List<String> remainingInputs, long maxIdleMicros) {
     SortedMap<String, Long> times = new TreeMap<>(inputFirstMicros);
-    long startMicros = Objects.requireNonNullElse(times.remove(input), firstMicros);
+    times.remove(input);
     long remainingMicros =
-        remainingInputs.stream()
-            .mapToLong(name -> times.getOrDefault(name, firstMicros))
-            .reduce(Long.MAX_VALUE, Math::min);
+        remainingInputs.stream().mapToLong(this::getFirstMicros).reduce(Long.MAX_VALUE, Math::min);
     List<Interval> periods = new ArrayList<>(closedPeriods);
-    periods.add(new Interval(Math.min(startMicros, untilMicros), untilMicros));
+    periods.add(new Interval(Math.min(getFirstMicros(input), untilMicros), untilMicros));
     periods = Interval.merge(periods, maxIdleMicros);
     int firstIndex = Math.max(0, periods.size() - MAX_CLOSED_PERIOD_COUNT);
     return new StreamStart(remainingMicros, periods.subList(firstIndex, periods.size()), times);
