@@ -3,6 +3,7 @@ package dev.genlock.lakehouse;
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.core.json.NumberText;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.TableColumnType;
 import dev.genlock.ingest.file.TableFileCheck;
@@ -52,6 +53,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -193,8 +195,8 @@ public final class DeltaReader implements TableReader {
       case BooleanType _ -> Boolean.valueOf(text);
       case ByteType _, ShortType _, IntegerType _ -> Integer.valueOf(text);
       case LongType _ -> Long.valueOf(text);
-      case FloatType _ -> Float.valueOf(text);
-      case DoubleType _ -> Double.valueOf(text);
+      case FloatType _ -> Float.valueOf(normalizeNonFinite(text));
+      case DoubleType _ -> Double.valueOf(normalizeNonFinite(text));
       case DecimalType _ -> new BigDecimal(text);
       case StringType _ -> text;
       case BinaryType _ when ESCAPED_BYTES.matcher(text).matches() ->
@@ -206,6 +208,11 @@ public final class DeltaReader implements TableReader {
           Timestamps.toInstant(Timestamps.parseMicros(text));
       default -> throw invalidArgument("the partition type " + type + " is not supported");
     };
+  }
+
+  /** Returns {@code text} with Java's spelling of a value such as {@code inf}. */
+  private static String normalizeNonFinite(String text) {
+    return Objects.toString(NumberText.parseNonFinite(text), text);
   }
 
   /** {@link #readValue} refuses the values of the types that are not named here. */

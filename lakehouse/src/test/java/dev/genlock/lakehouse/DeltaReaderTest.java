@@ -111,6 +111,12 @@ class DeltaReaderTest extends TableFixture {
     "integer, '', int64, null",
     "long, -7, int64, -7",
     "boolean, true, bool, true",
+    "double, inf, float64, Infinity",
+    "double, -Infinity, float64, -Infinity",
+    "double, nan, float64, NaN",
+    "double, -0, float64, -0.0",
+    "float, -inf, float32, -Infinity",
+    "float, 1.0E-1, float32, 0.1",
     "'decimal(4,2)', 1.50, float64, 1.5"
   })
   void partitionValueFollowsTheProtocol(String deltaType, String text, String type, String expected)

@@ -67,7 +67,8 @@ public final class NumberText {
     return decimal;
   }
 
-  private static @Nullable Double parseNonFinite(String text) {
+  /** Returns the NaN or infinity that {@code text} spells in any letter case, or else null. */
+  public static @Nullable Double parseNonFinite(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "nan" -> Double.NaN;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
