@@ -129,7 +129,8 @@ public final class SourceWriter {
 
   /**
    * Like {@link #write(List, AdminOptions)}, for rows of the replace load {@code load}, which
-   * another process may have begun and may seal.
+   * another process may have begun and may seal. If one of several groupings refuses a row, it
+   * abandons the load.
    */
   public WriteResult writeSnapshotRows(
       List<? extends Map<String, ?>> rows, DataChangeReply load, AdminOptions options) {
@@ -141,7 +142,26 @@ public final class SourceWriter {
     WriteMode mode =
         new WriteMode(
             ClientRequest.WriteKind.REPLACE, ClientRequest.Writer.ofReplaceLoad(load.changeId()));
-    WriteResult result = write(rows, mode, options);
+    IdempotencyKeySyntax.checkKey(options.idempotencyKey());
+    WriteResult result;
+    try {
+      result = write(rows, mode, options);
+    } catch (GenlockException error) {
+      if (error.getCode() != ErrorCode.INVALID_ARGUMENT || !splitter.hasCopies()) {
+        throw error;
+      }
+      // This throws if the write was refused before any row was sent.
+      validate(rows);
+      client.callAdmin(
+          new AdminRequest.AbandonDataChange(
+              source.definition().name(), source.number(), load.changeId()),
+          AdminOptions.DEFAULT.withCaller(options.caller()));
+      throw new GenlockException(
+          error.getCode(),
+          error.getMessage()
+              + "; the load is abandoned because other groupings may have saved the rows, so begin it again",
+          error);
+    }
     if (!options.dryRun()) {
       LoadedColumns last = lastLoadedColumns;
       LoadedColumns columns =

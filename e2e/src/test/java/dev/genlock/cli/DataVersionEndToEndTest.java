@@ -299,6 +299,44 @@ class DataVersionEndToEndTest {
   }
 
   @Test
+  void httpLoadIsAbandonedIfOnlySomeGroupingsSaveAnEvent() throws IOException {
+    String definitions =
+        """
+        entities: [{name: account, key: account_id, type: int64}, {name: shop, key: shop_id, type: int64}]
+        sources:
+          - {name: sale_stats, timestamp_field: event_time, event_id: sale_id, max_lag: 1m, max_idle: 10m,
+             groupings: [{entities: [account], retention: 1d}, {entities: [shop], retention: 1d}],
+             columns: [{name: sale_id, type: int64}]}
+        """;
+    cluster.runForJson(
+        "apply", Files.writeString(directory.resolve("sales.yaml"), definitions), "--wait");
+    GatewayClient gateway = new GatewayClient(cluster.getProcesses().getUrl().toString());
+    Instant time = Instant.now().minusSeconds(60);
+    List<Map<String, Object>> rows =
+        Stream.of(1, 2)
+            .map(
+                id ->
+                    Map.<String, Object>of(
+                        "account_id", id, "shop_id", 1, "sale_id", 7, "event_time", time))
+            .toList();
+    String changePath = beginHttpReplace(gateway, "sale", time);
+    // This call is refused before any row is sent, so the load continues.
+    assertThatThrownBy(() -> gateway.post(changePath + "/rows", Map.of("rows", rows)))
+        .hasMessageContaining("unique in the source");
+    gateway.post(changePath + "/rows", Map.of("rows", rows.subList(0, 1)));
+
+    assertThatThrownBy(() -> gateway.post(changePath + "/rows", Map.of("rows", rows.subList(1, 2))))
+        .hasMessageContaining("unique in the source");
+
+    assertThatThrownBy(() -> gateway.post(changePath + "/seal", Map.of("row_count", 1)))
+        .hasMessageContaining("changed nothing");
+    String nextPath = beginHttpReplace(gateway, "sale", time);
+    gateway.post(nextPath + "/rows", Map.of("rows", rows.subList(0, 1)));
+    assertThat(gateway.post(nextPath + "/seal", Map.of("row_count", 1)).path("state").asString())
+        .isEqualTo("SERVED");
+  }
+
+  @Test
   void httpLoadWhoseOnlyValueIsOverwrittenMeanwhileIsServed() throws IOException {
     applySource("sparse");
     replace("sparse_stats@1", writeSnapshot(DAY_1, 100, 1, 2));
