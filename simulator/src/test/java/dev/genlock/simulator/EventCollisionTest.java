@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.genlock.client.DataVersionClient;
 import dev.genlock.client.FeatureReader;
+import dev.genlock.core.image.Watermark;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +59,27 @@ class EventCollisionTest extends EventClusterFixture {
     writeRows(List.of(second.toRetraction()));
 
     assertThat(readSum()).isEqualTo(10.0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "rollback-merges-colliding-events", withExceptions = AssertionError.class)
+  void dataRollbackCountsEveryAcknowledgedEvent() {
+    writeRows(List.of(first.toRow()));
+    runForMillis(2000);
+    AdminRequest.BeginReplace begin =
+        new AdminRequest.BeginReplace("sales", 1, getNow(), null, 0, 0, 1.0, List.of())
+            .withCompleteSince(Watermark.BEGINNING);
+    DataVersionClient versions = client.getDataVersionClient();
+    awaitResult(
+        awaitResult(versions.beginReplaceAsync(sales, begin, AdminOptions.DEFAULT)).sealAsync());
+    Throwable refusal =
+        catchThrowable(() -> awaitResult(sales.writeAsync(List.of(second.toRow()))));
+
+    awaitResult(
+        versions.rollBackAsync(
+            new AdminRequest.RollBackSource("sales", 1, null), AdminOptions.DEFAULT));
+
+    assertThat(readSum()).isEqualTo(refusal == null ? 35.0 : 10.0);
   }
 
   @Test
