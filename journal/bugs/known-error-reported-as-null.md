@@ -11,3 +11,6 @@
 **Test.** `DialectTest.missingMapKeyAfterANullIsAnErrorFromDialect5On`, which also fails if the library changes that message.
 
 **Cost.** An unchanged file with such a feature creates a generation, unless it states `dialect: 4`.
+
+**Operand order.** A later test reported that `n > 0 || {'a': 1}[s] > 0` is `NULL` for a null `n` and a missing key, but an error when reversed. If neither operand decides, CEL reports the left one's failure, and a division by zero or a bad list index behaves alike (`DialectTest.leftOperandDecidesBetweenANullAndAnError`).
+This stays. Changing it for maps alone would make them an exception again, and changing it for all errors would give many unchanged files a new generation.

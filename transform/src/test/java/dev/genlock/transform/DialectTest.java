@@ -23,10 +23,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DialectTest {
   record GoldenCase(FeatureDefinition feature, String firstResult, String latestResult) {}
@@ -177,6 +179,23 @@ class DialectTest {
     assertThat(evaluate(admitFeature(feature), values)).isEqualTo(error);
     values.put("cuisine", null);
     assertThat(evaluate(admitFeature(feature), values)).isEqualTo(missing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'car': 1}[cuisine] > 0", "[1][cents] > 0", "1 / (cents - cents) > 0"})
+  void leftOperandDecidesBetweenANullAndAnError(String failingOperand) {
+    Map<String, Object> values = new HashMap<>(VALUES);
+    values.put("zero", null);
+    Function<String, String> evaluateText =
+        text -> evaluate(admitFeature(FeatureDefinition.of("f", ValueType.BOOL, text)), values);
+    String error = evaluateText.apply(failingOperand);
+    String missing = evaluateText.apply("zero > 0");
+
+    assertThat(error).isNotEqualTo(missing);
+    for (String operator : List.of(" || ", " && ")) {
+      assertThat(evaluateText.apply("zero > 0" + operator + failingOperand)).isEqualTo(missing);
+      assertThat(evaluateText.apply(failingOperand + operator + "zero > 0")).isEqualTo(error);
+    }
   }
 
   @Test
