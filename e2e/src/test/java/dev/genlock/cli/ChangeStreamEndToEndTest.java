@@ -203,7 +203,7 @@ class ChangeStreamEndToEndTest {
       debezium.startConnectors(broker.getAddress(), Map.of("shop", ""));
 
       for (String name : tables.keySet()) {
-        try (KafkaIngester ingester = startIngester(client, broker, name);
+        try (KafkaIngester ingester = startIngester(client, broker, name, StopOverrides.NONE);
             FeatureReader reader = client.openViewReader(name, 1)) {
           Supplier<FeatureVector> readRow = () -> reader.getVector(Map.of("id", 1L));
           await(name).atMost(TIMEOUT).until(() -> readRow.get().getValue(1) != null);
@@ -249,8 +249,8 @@ class ChangeStreamEndToEndTest {
     }
   }
 
-  private static KafkaIngester startIngester(
-      GenlockClient client, TestBroker broker, String table) {
+  static KafkaIngester startIngester(
+      GenlockClient client, TestBroker broker, String table, StopOverrides overrides) {
     IngestSettings settings =
         new IngestSettings(
             new GenerationName(table + "_rows", 1),
@@ -268,7 +268,7 @@ class ChangeStreamEndToEndTest {
             MissingRevisionPolicy.STOP,
             null,
             Envelope.DEBEZIUM,
-            StopOverrides.NONE);
+            overrides);
     return KafkaIngester.start(client, settings, new SimpleMeterRegistry());
   }
 

@@ -21,7 +21,9 @@ public record ColumnSchema(
   static @Nullable Object convertDefault(Supplier<@Nullable Object> conversion) {
     try {
       Object value = conversion.get();
-      return value == null ? null : ConnectTypes.convertVariableScaleDecimal(value);
+      return value == null || value instanceof OutOfRangeValue
+          ? null
+          : ConnectTypes.convertVariableScaleDecimal(value);
     } catch (GenlockException unreadableValue) {
       return null;
     }

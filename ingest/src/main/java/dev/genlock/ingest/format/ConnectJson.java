@@ -1,6 +1,5 @@
 package dev.genlock.ingest.format;
 
-import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -108,12 +107,8 @@ final class ConnectJson {
     Map<Object, @Nullable Object> types = getFieldTypes(schema);
     Map<Object, @Nullable Object> converted = new HashMap<>();
     for (Map.Entry<?, ?> field : fields.entrySet()) {
-      try {
-        converted.put(
-            field.getKey(), convertValue(asMap(types.get(field.getKey())), field.getValue()));
-      } catch (GenlockException error) {
-        throw error.withContext("field " + field.getKey());
-      }
+      converted.put(
+          field.getKey(), convertValue(asMap(types.get(field.getKey())), field.getValue()));
     }
     return converted;
   }

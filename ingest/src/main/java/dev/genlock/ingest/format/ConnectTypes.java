@@ -18,14 +18,17 @@ final class ConnectTypes {
   static final String VARIABLE_SCALE_DECIMAL = "VariableScaleDecimal";
   private static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
 
-  /** Keeps a damaged scale from being expanded to its digits. */
-  private static final int MAX_DECIMAL_SCALE = 1000;
+  /**
+   * Keeps a damaged scale from being expanded to its digits. It is PostgreSQL's limit, and covers a
+   * negative scale, to which Debezium adds 2,048.
+   */
+  private static final int MAX_DECIMAL_SCALE = 16_383;
 
   private ConnectTypes() {}
 
   /**
-   * Returns a date, instant or decimal, or {@code value} if {@code typeName} is none of these. A
-   * time of day or a duration thus stays a number in its own unit.
+   * Returns a date, instant, decimal or {@link OutOfRangeValue}, or {@code value} if {@code
+   * typeName} is no such type. A time of day or a duration thus stays a number in its own unit.
    *
    * @param scale the type's parameter {@code scale}, if any
    */
@@ -33,8 +36,7 @@ final class ConnectTypes {
     try {
       return convertByName(typeName, scale, value);
     } catch (GenlockException error) {
-      // The cause quotes the value, which no erasure could remove from a log.
-      throw invalidArgument("the value is outside the range that Genlock reads of " + typeName);
+      return new OutOfRangeValue(typeName);
     }
   }
 

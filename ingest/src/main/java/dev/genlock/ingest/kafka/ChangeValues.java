@@ -7,6 +7,7 @@ import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.ingest.format.OutOfRangeValue;
 import dev.genlock.ingest.format.ParsedRow;
 import dev.genlock.ingest.format.RecordParser;
 import java.math.BigDecimal;
@@ -39,6 +40,8 @@ final class ChangeValues {
 
   /** Whole groups of four digits may also be a decimal's bytes in Base64. */
   private static final Pattern BASE64_DIGITS = Pattern.compile("(?:\\d{4}){1,250}");
+
+  private static final Pattern BASE64_TEXT = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
 
   /** A date under {@code time.precision.mode=isostring}. */
   private static final Pattern UTC_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}Z");
@@ -113,7 +116,12 @@ final class ChangeValues {
   }
 
   private static Object convertValue(ValueType type, Object value, boolean hasSchema) {
-    if (value instanceof List<?> elements) {
+    if (value instanceof OutOfRangeValue(String typeName)) {
+      throw invalidArgument(
+          "the value is outside the range that Genlock reads of "
+              + typeName
+              + ". Correct it in the table");
+    } else if (value instanceof List<?> elements) {
       if (!elements.isEmpty()
           && elements.getFirst() instanceof String text
           && INNER_ARRAY.matcher(text).matches()) {
@@ -142,8 +150,11 @@ final class ChangeValues {
   }
 
   private static BigDecimal parseDecimal(String text, boolean hasSchema) {
-    if (!DECIMAL_TEXT.matcher(text).matches()
-        || (!hasSchema && BASE64_DIGITS.matcher(text).matches())) {
+    boolean isDecimal = DECIMAL_TEXT.matcher(text).matches();
+    if (!isDecimal && !BASE64_TEXT.matcher(text).matches()) {
+      throw invalidArgument(
+          "the value is text that is no number. Declare the column with the type string");
+    } else if (!isDecimal || (!hasSchema && BASE64_DIGITS.matcher(text).matches())) {
       throw invalidArgument(
           "the value may be a decimal in Base64, and the event states no scale. Set the connector's"
               + " decimal.handling.mode=double, or keep its default and set"

@@ -211,6 +211,7 @@ class ChangeStreamTest {
           timestamp    | 20590                                      | time.precision.mode
           timestamp    | 'infinity'                                 | field value
           float64      | '+y4='                                     | decimal.handling.mode
+          int64        | '01:00:00.5Z'                              | type string
           int64        | '1234'                                     | decimal.handling.mode
           string       | '__debezium_unavailable_value'             | REPLICA IDENTITY FULL
           list<string> | ['[Ljava.lang.String;@258e8a83']           | one dimension
@@ -222,6 +223,21 @@ class ChangeStreamTest {
     valueType = ValueType.parse(type);
 
     assertStops(KEY, "{" + ROW_FIELDS + value + "}", hint);
+  }
+
+  @Test
+  void infiniteTimeStopsTheNodeOnlyInTheNewRow() {
+    valueType = ValueType.TIMESTAMP;
+    String row = "{'fields':[{'field':'value','name':'io.debezium.time.MicroTimestamp'}],'field':";
+    String event =
+        "{'schema':{'fields':[%1$s'before'},%1$s'after'}]},'payload':{'op':'u','source':{},"
+                .formatted(row)
+            + "'before':{%1$s%2$d},'after':{%1$s%3$d}}}";
+    long infinity = 9223372036825200000L;
+
+    assertStops(KEY, event.formatted(ROW_FIELDS, 0, infinity), "field value: the value is outside");
+    assertThat(getValue(decodeRecord(KEY, event.formatted(ROW_FIELDS, infinity, 0))))
+        .hasToString("1970-01-01T00:00:00Z");
   }
 
   @Test
