@@ -19,3 +19,5 @@ On the smaller clusters, no read that was sent fails any more without a fault, a
 1. With 73 cells, each of which drops most sources, and 3,000 processes that start together, does any read fail in the warm-up?
 2. What is p99 of every window, beside the echo?
 3. Does the fence hold for every client if a zone is cut off before the revoking rollback, and are 99.9% of the rows saved through that cut and the kills?
+
+No cluster of more than 500 machines was available, so **the test on 1,000 was not repeated**. The same questions go to 500 machines of the same sizes and loads, which is half the replicas, clients and reads.
