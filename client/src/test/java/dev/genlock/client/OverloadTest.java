@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One node, which answers 2 reads per millisecond of virtual time, is the reader of every shard.
@@ -148,14 +150,27 @@ class OverloadTest extends ClientFixture {
   @ParameterizedTest
   @CsvSource({"200, 20", "700, 20", "200, 40", "700, 55"})
   void delayThatEndsWithinTheTargetFailsNoRead(int peakDelayMillis, int baseDelayMillis) {
+    assertDelaysFailNoRead(
+        index -> Math.max(baseDelayMillis, index < 20 ? 0 : peakDelayMillis - 6 * (index - 20)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reads-fail-while-a-large-cluster-warms-up",
+      withExceptions = AssertionError.class)
+  void delayOfTwoSecondsThatIsNotAQueueFailsNoRead() {
+    assertDelaysFailNoRead(index -> index >= 20 && index < 190 ? 150 : 2);
+  }
+
+  /** Starts a read every 12 ms, with a timeout of 1 s and the reply delay for its index. */
+  private void assertDelaysFailNoRead(IntUnaryOperator computeDelayMillis) {
     readers.clear();
     connect(ClientOptions.DEFAULT.withReadTimeout(Duration.ofSeconds(1)));
     readers.add(openReader());
     List<Outcomes> outcomes = new ArrayList<>();
 
-    for (int step = -20; step < 480; step++) {
-      getNode("a").replyDelayMillis =
-          step < 0 ? baseDelayMillis : Math.max(baseDelayMillis, peakDelayMillis - 6 * step);
+    for (int index = 0; index < 500; index++) {
+      getNode("a").replyDelayMillis = computeDelayMillis.applyAsInt(index);
       outcomes.add(offerReads(1, 1));
       loop.runForMillis(11);
     }
