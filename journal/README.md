@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Excluding a slow node](slow-nodes.md)
 - [The run on 1,000 machines](thousand-machines.md)
 - [Witnessed commits](witnessed-commit.md)
+- [The warm-up, lost cells and a cut zone](warm-up-and-lost-cells.md)
 - [The voters as the last readers of a delayed shard](voters-as-fallback.md)
 
 ## Storage

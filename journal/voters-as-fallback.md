@@ -15,7 +15,7 @@ Twelve voters cannot answer the reads of hundreds of replicas. If their loops qu
 
 The first version used the voters only if every replica was marked down. Seeds 1 and 4 failed: a paused node whose read was hedged stays merely suspect until its ping times out, and a withheld reply then misses the deadline. Silence of 50 ms now counts too.
 
-None of this has been measured under full load on many processes.
+[On 66 stores under full load](warm-up-and-lost-cells.md#lost-cells), the voters stayed far from overload with over half of the replicas paused.
 
 ## The window of source copies
 
