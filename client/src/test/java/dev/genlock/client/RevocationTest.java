@@ -90,6 +90,19 @@ class RevocationTest extends ClientFixture {
         .contains(new RouteKey("eta", restored.id()));
   }
 
+  /** The voters of a delayed shard withhold their replies beyond the end of the last lease. */
+  @Test
+  void replyAfterTheLastLeaseLeadsToTheRefusal() {
+    FeatureReader reader = openReader();
+    rollBackAndRevoke();
+    for (var node : cluster.nodes.values()) {
+      node.leaseMillis = 5;
+      node.replyDelayMillis = 10;
+    }
+
+    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.MANIFEST_NOT_ADMITTED);
+  }
+
   @Test
   void admissionAfterTheLastLeaseIsSeenWithoutAnUpdate() {
     FeatureReader reader = openReader();

@@ -244,7 +244,12 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     long leaseEndNanos =
         attempt.sentNanos + call.suspendedNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
     if (arrivalNanos + call.suspendedNanos - leaseEndNanos >= 0) {
-      retry(attempt, "the reply arrived after its lease had ended");
+      String reason = "the reply arrived after its lease had ended";
+      if (call.binding.route.isRevoked()) {
+        restart(call, link.describeFailure(reason));
+      } else {
+        retry(attempt, reason);
+      }
       return;
     }
     int acceptedCount;
@@ -385,7 +390,6 @@ public final class ReadDispatcher implements WaitingReads.Listener {
                 || state.refusal() != null
                 || state.routeId() != call.getPlan().routeId)) {
           call.minimumEpoch = Math.max(call.minimumEpoch, nodeEpoch);
-          route.servedState = state.refusal() == null ? route.servedState : null;
           restart(call, link.describeFailure(reason));
         } else {
           retry(attempt, reason);
@@ -477,7 +481,15 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     }
   }
 
+  /**
+   * A revoked route is not read again: its last leases are ending on all nodes, and the voter of a
+   * delayed shard would withhold the reply once more.
+   */
   private void restart(ReadCall call, String reason) {
+    RouteEntry route = call.binding.route;
+    if (route.isRevoked()) {
+      route.servedState = null;
+    }
     retryCount++;
     call.lastFailure = reason;
     waiting.remove(call);
