@@ -1,4 +1,4 @@
-# A delete and a row contradict each other unnoticed
+# A delete and a row contradict each other unnoticed (partly open)
 
 **Found by** the project itself, as two limits of [the check of deletes](known-delete-hides-later-record.md).
 
@@ -9,21 +9,16 @@
 **Fix.** For the race: a checked row carries a tag, which the primary removes. If the stored row then contradicts it by their record timestamps, the primary contests the row instead of saving it, and the node checks it again.
 Saving the row and reporting it was rejected, because a restart would find no evidence and pass. Storing the tag failed `IngestModelTest`, because a replay wrote other bytes.
 
-For the second cause: under `tie_order: timestamp` the primary keeps `SupersededRecords` with the winner. They are the timestamp and offset of the last row that was sent after it, and of the last record without a value.
-The lookup returns them, and the node checks them as it checks the stored row. They are a reserved derived column, so a row's bytes and position still follow from its record alone.
-The extended model also has the mirror image: a row that is dated ahead survives a delete that a third row has replaced.
+**Open.** The second cause. 52cfcff7 fixed it, and was reverted. It kept the timestamps of a key's last late row and last delete in a reserved derived column of the stored row, 45 bytes, and its extended model passed.
+An independent test then found two worse bugs in plain use: [backfills lost a feature](backfill-skips-rows-with-superseded-records.md), and [late rows exhausted the stores' heap](late-kafka-rows-crash-stores.md).
+The second is in the design, because each late row rewrites the whole stored one. A fix needs that evidence outside the row. These ways were only examined:
 
-| Rejected way | Why |
+| Way | Why not |
 |---|---|
-| Keep each late row until all partitions have passed its timestamp | No checkpoint could pass it meanwhile, and an uneven backlog has any number of them. It misses a delete that its producer delays, and a late row that is read first. |
-| At a delete, read the other partitions again from its timestamp | Nearly every delete is behind some partition, so a backlog would be read twice at best. It cannot see a second topic. |
-| Put the timestamp into the row's stream origin | A row's bytes would depend on other records, and every reader of rows would need the new format. |
+| Keep each late row until all partitions have passed its timestamp | No checkpoint could pass it meanwhile, and an uneven backlog has any number of them. It also misses a delete that its producer delays. |
+| At a delete, read the other partitions again from its timestamp | Nearly every delete is behind some partition, so a backlog would be read a quadratic number of times. |
+| Record the greatest losing timestamp in the stored row | A row's bytes would depend on other records. |
 
-**Test.** `IngestModelTest.noThirdRecordHidesThatADeleteContradictsARow`, which failed at seed 264, `StreamRowTest.checkedDeleteIsContestedIfASupersededRowFollowsIt`,
-`KafkaEndToEndTest.deleteStopsTheNodeIfASupersededRowOfAnotherPartitionFollowsIt` and `RecordOrderTest.deleteStopsTheNodeAlsoIfAnEarlierRowHidesTheOneThatFollowsIt`.
-For the race, `RecordOrderTest.nodeStopsIfAnotherWritesAContradictingRecordJustAfterItsLookup` and `StreamRowTest.checkedDeleteIsContestedIfItWouldReplaceALaterRecord`.
+**Test.** `RecordOrderTest.nodeStopsIfAnotherWritesAContradictingRecordJustAfterItsLookup` and `StreamRowTest.checkedDeleteIsContestedIfItWouldReplaceALaterRecord`. `RecordOrderTest.deleteStopsTheNodeAlsoIfAnEarlierRowHidesTheOneThatFollowsIt` is expected to fail.
 
-**Cost.** Under `tie_order: timestamp`, a second lookup and write for a delete or row that its key's stored row contradicts, as in a replay. A late row rewrites the stored one.
-A key that has had a late row or a record without a value takes 45 more bytes.
-
-**Limits.** Backups and archives hold no derived columns, and neither do tombstones. So a restore, a rollback of data or a `_delete` between the records forgets the earlier ones, as do rows from before 0.4.1.
+**Cost.** Under `tie_order: timestamp`, a second lookup and write for a delete or row that its key's stored row contradicts, as in a replay.

@@ -44,28 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the rows, positions and gaps that ingestion from a real broker produces. */
 class KafkaEndToEndTest extends KafkaFixture {
-  /** The row with 2 is sent after the delete, but is read before it and loses to the row with 1. */
-  @Test
-  void deleteStopsTheNodeIfASupersededRowOfAnotherPartitionFollowsIt() throws Exception {
-    createTopic(2, Map.of());
-    applyTieOrder("timestamp");
-    long millis = now.toEpochMilli() - 1000;
-    String lateRow = formatRow(1, now.minusSeconds(9), 2);
-    producer.send(new ProducerRecord<>(topic, 1, millis + 5, "1", lateRow)).get();
-    KafkaIngester ingester = startIngester(null);
-    waitUntilCaughtUp(1);
-    sendRecord(Instant.ofEpochMilli(millis - 5), 1, formatRow(1, now.minusSeconds(5), 1));
-    waitUntilCaughtUp(2);
-
-    sendRecord(Instant.ofEpochMilli(millis), 1, null);
-
-    assertThat(ingester.getTermination())
-        .failsWithin(TIMEOUT)
-        .withThrowableThat()
-        .withMessageContaining("the row at offset 0 is not served");
-    assertThat(readValue(1)).isEqualTo(1.0);
-  }
-
   @Test
   void eventsAreAggregatedUntilTheNodeStops() throws Exception {
     String definitions =

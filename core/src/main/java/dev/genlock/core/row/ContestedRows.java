@@ -29,14 +29,10 @@ public final class ContestedRows {
   }
 
   /**
-   * Returns whether {@code row} and {@code stored}, or one of its {@link SupersededRecords}, are a
-   * delete and a row of a stream whose tie values do not confirm their order.
+   * Returns whether {@code row} and {@code stored} are a delete and a row of a stream whose tie
+   * values do not confirm their order.
    */
   public static boolean isDeleteOutOfOrder(RowPosition row, RowPosition stored) {
-    RowPosition superseded = stored.findSupersededCounterpart(row);
-    if (superseded != null && isDeleteOutOfOrder(row, superseded)) {
-      return true;
-    }
     return stored.hasStreamOrigin()
         && row.isTombstone() != stored.isTombstone()
         && Long.signum(row.compareTo(stored))

@@ -3,8 +3,7 @@ package dev.genlock.core.row;
 /**
  * The values of costly features, which store nodes append to a source row, after any {@link
  * RowTrailer}. {@link RowHeader#DERIVED_FLAG} announces them. They follow from the source row, have
- * no part in its {@link RowPosition}, and never leave the store nodes. Tombstones have none. One id
- * is reserved for {@link SupersededRecords}, which follow from the key's other rows.
+ * no part in its {@link RowPosition}, and never leave the store nodes. Tombstones have none.
  *
  * <pre>
  * for each column, in ascending order of id:

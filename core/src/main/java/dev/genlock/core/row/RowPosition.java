@@ -1,9 +1,7 @@
 package dev.genlock.core.row;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.genlock.core.record.Copyable;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The position of a source row in the total order of its key's rows. The greatest row wins, so
@@ -23,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitionTag see {@link PartitionTags}; it has no part in the order
  * @param hasOwnOrderTime whether its {@link StreamOrigin} states an order time; nor has this
- * @param superseded null if the row has none; they have no part in the order either
  */
-@Copyable
 public record RowPosition(
     long orderMicros,
     long correctionNumber,
@@ -36,9 +32,8 @@ public record RowPosition(
     long createdMicros,
     boolean isTombstone,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int partitionTag,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnOrderTime,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SupersededRecords superseded)
-    implements Comparable<RowPosition>, RowPositionBuilder.With {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnOrderTime)
+    implements Comparable<RowPosition> {
   /** Stands for a key without a row, and precedes every other position. */
   public static final RowPosition ABSENT =
       new RowPosition(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE, true);
@@ -60,8 +55,7 @@ public record RowPosition(
         createdMicros,
         isTombstone,
         PartitionTags.NONE,
-        false,
-        null);
+        false);
   }
 
   /** Returns the position of an encoded row. */
@@ -87,25 +81,7 @@ public record RowPosition(
         RowHeader.getCreatedTimeMicros(row, offset),
         RowHeader.isTombstone(row, offset),
         StreamOrigin.getPartitionTag(row, offset),
-        StreamOrigin.hasOrderTime(row, offset),
-        SupersededRecords.read(row, offset, length));
-  }
-
-  /** Returns the greater position, with the {@link SupersededRecords} that follow from both. */
-  public RowPosition merge(RowPosition other) {
-    return compareTo(other) >= 0
-        ? withSuperseded(SupersededRecords.merge(this, other))
-        : other.withSuperseded(SupersededRecords.merge(other, this));
-  }
-
-  /**
-   * Returns the one of its {@link SupersededRecords} that {@code written} may contradict: the row
-   * for a delete, and the delete for a row. It returns null unless {@code written} is greater.
-   */
-  public @Nullable RowPosition findSupersededCounterpart(RowPosition written) {
-    return superseded != null && written.compareTo(this) > 0
-        ? superseded.findCounterpart(written.isTombstone)
-        : null;
+        StreamOrigin.hasOrderTime(row, offset));
   }
 
   /** Returns a negative number, zero or a positive number as {@code a} is older, equal or newer. */

@@ -164,7 +164,8 @@ final class BlockPipeline {
         } else {
           appendRecord(record, hasSeveralGroupings);
         }
-        stored = orderCheck.mergePositions(stored, record.readPosition());
+        RowPosition position = record.readPosition();
+        stored = position.compareTo(stored) > 0 ? position : stored;
       } else {
         countRows(new WriteResult(1, 1));
       }

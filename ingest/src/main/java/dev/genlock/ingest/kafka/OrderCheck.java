@@ -93,10 +93,6 @@ final class OrderCheck {
       return false;
     }
     String problem = stored.hasStreamOrigin() ? findProblem(record, stored) : null;
-    RowPosition superseded = stored.findSupersededCounterpart(record.readPosition());
-    if (problem == null && superseded != null && record.row().orderMicros() == null) {
-      problem = findProblem(record, superseded);
-    }
     if (problem != null) {
       throw new RecordStopException(
           settings.topic(),
@@ -106,12 +102,6 @@ final class OrderCheck {
           RecordStopException.Progress.NONE);
     }
     return true;
-  }
-
-  /** Returns the position that the primary holds once {@code written} has met {@code stored}. */
-  RowPosition mergePositions(RowPosition stored, RowPosition written) {
-    RowPosition merged = stored.merge(written);
-    return hasMovingKeys ? merged : merged.withSuperseded(null);
   }
 
   private @Nullable String findProblem(PositionedRecord record, RowPosition stored) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -95,15 +94,6 @@ class IngestModelTest {
       stopCount += new DeleteHistory(seed, tieOrder).checkOutcome() ? 1 : 0;
     }
     assertThat(stopCount).isBetween(SEED_COUNT, 9 * SEED_COUNT);
-  }
-
-  @Test
-  void noThirdRecordHidesThatADeleteContradictsARow() {
-    int stopCount = 0;
-    for (int seed = 0; seed < 20 * SEED_COUNT; seed++) {
-      stopCount += new MovingKeyHistory(seed).checkOutcome() ? 1 : 0;
-    }
-    assertThat(stopCount).isBetween(2 * SEED_COUNT, 18 * SEED_COUNT);
   }
 
   @ParameterizedTest

@@ -9,7 +9,6 @@ import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.ContestedRows;
-import dev.genlock.core.row.DerivedColumnWriter;
 import dev.genlock.core.row.PartitionTags;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
@@ -17,7 +16,6 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.StreamOrigin;
-import dev.genlock.core.row.SupersededRecords;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.LogTruncation;
 import java.nio.ByteBuffer;
@@ -108,15 +106,8 @@ final class MemoryGeneration {
     return saveRow(encodeKey(key), Arrays.copyOf(encoder.getOutput(), length));
   }
 
-  /** Returns the row as a scan does, without its {@link SupersededRecords}. */
   byte @Nullable [] findRow(String key) {
-    byte[] row = rows.get(encodeKey(key));
-    if (row == null) {
-      return null;
-    }
-    DerivedColumnWriter record = new DerivedColumnWriter();
-    record.begin(row, 0, row.length);
-    return Arrays.copyOf(record.getBuffer(), record.finish());
+    return rows.get(encodeKey(key));
   }
 
   @Nullable Long readValue(String key) {
@@ -138,22 +129,11 @@ final class MemoryGeneration {
 
   private boolean saveRow(ByteBuffer key, byte[] row) {
     byte[] stored = rows.get(key);
-    if (stored == null) {
-      rows.put(key, row);
-      return true;
+    if (stored != null && RowPosition.compare(row, 0, row.length, stored, 0, stored.length) < 0) {
+      return false;
     }
-    boolean wins = RowPosition.compare(row, 0, row.length, stored, 0, stored.length) >= 0;
-    byte[] winner = wins ? row : stored;
-    SupersededRecords superseded =
-        RowPosition.read(stored, 0, stored.length)
-            .merge(RowPosition.read(row, 0, row.length))
-            .superseded();
-    rows.put(
-        key,
-        superseded == null || tieOrder != TieOrder.TIMESTAMP
-            ? winner
-            : superseded.addToRow(winner, 0, winner.length));
-    return wins;
+    rows.put(key, row);
+    return true;
   }
 
   /** As a primary does, it fails after it has saved the rows that have no conflict. */

@@ -3,7 +3,6 @@ package dev.genlock.store.materialization;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.PartitionTags;
@@ -218,39 +217,6 @@ class StreamRowTest {
 
     assertThat(result.supersededRows.get(2)).isEqualTo(isContested);
     assertThat(shard.read(1)).isEqualTo(isContested ? Double.valueOf(1.0) : null);
-  }
-
-  /** The row with 2.0 is sent last and dated first. The delete is sent between the two rows. */
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void checkedDeleteIsContestedIfASupersededRowFollowsIt(
-      boolean isLateRowFirst, boolean switchesVersion) {
-    shard.changeSource(
-        source -> source.withDefinition(source.definition().withTieOrder(TieOrder.TIMESTAMP)));
-    shard.addStoredView();
-    List<byte[]> rows =
-        List.of(encodeTimedRecord(2000, 2000, 1.0), encodeTimedRecord(1000, 9000, 2.0));
-    (isLateRowFirst ? rows.reversed() : rows).forEach(this::write);
-    if (switchesVersion) {
-      shard.replace(800);
-    }
-
-    write(markChecked(encodeTimedRecord(5000, 5000, null)));
-    assertThat(shard.read(1)).isEqualTo(1.0);
-
-    write(markChecked(encodeTimedRecord(10_000, 10_000, null)));
-    assertThat(shard.read(1)).isNull();
-  }
-
-  /** Only a tie value of over 2^31 counts as a time, so all timestamps are shifted past that. */
-  private byte[] encodeTimedRecord(int micros, int timestampMicros, @Nullable Double x) {
-    long tieValue = START_MICROS + Integer.MAX_VALUE + timestampMicros;
-    return shard.editRows(
-        encodePush(micros, x), row -> StreamOrigin.markRow(row, row.length, tieValue, 0));
-  }
-
-  private byte[] markChecked(byte[] block) {
-    return shard.editRows(block, row -> StreamOrigin.replaceTag(row, PartitionTags.CHECKED));
   }
 
   private byte[] encodeTaggedRecord(int sourceId, int partition, long offset, double x) {

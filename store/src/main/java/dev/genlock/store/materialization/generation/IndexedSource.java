@@ -2,7 +2,6 @@ package dev.genlock.store.materialization.generation;
 
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.definition.TieOrder;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureIndex;
@@ -66,12 +65,6 @@ public record IndexedSource(
 
   public int getId() {
     return generation.id();
-  }
-
-  /** Returns whether its rows keep their {@link dev.genlock.core.row.SupersededRecords}. */
-  public boolean tracksSupersededRecords() {
-    return generation.definition().resolveTieOrder() == TieOrder.TIMESTAMP
-        && !generation.definition().isEventSource();
   }
 
   /** See {@link ErasureIndex#findErasure}. */

@@ -162,7 +162,6 @@ public final class DataVersionRouter {
     if (objection != null) {
       return objection;
     }
-    boolean tracksSupersededRecords = hasStoredRow && !isLate && source.tracksSupersededRecords();
     Result result;
     if (isLate && kind != Write.Kind.CORRECTION) {
       result = outcome == Outcome.EQUALS ? Result.SAVED : Result.SUPERSEDED;
@@ -173,22 +172,12 @@ public final class DataVersionRouter {
           && (!hasStoredRow || row.getEventTimeMicros() > storedRow.getEventTimeMicros())) {
         entry.addProgress(source);
       }
-      if (tracksSupersededRecords && outcome == Outcome.REPLACES) {
-        row.inheritSupersededRecords(storedRow);
-      }
       saveWinner(outcome, source.getId(), key);
     } else {
       boolean isTied =
           kind == Write.Kind.MERGE
               && row.readPosition().compareIgnoringContent(storedRow.readPosition()) == 0;
       result = isTied ? Result.TIED : Result.SUPERSEDED;
-      if (tracksSupersededRecords) {
-        recordLoser(source.getId(), key);
-        int stagedId = TableIds.toStaged(source.getId());
-        if (source.staged() != null && findStoredRow(state, stagedId, key)) {
-          recordLoser(stagedId, key);
-        }
-      }
     }
     DataVersion archive = isLate ? source.findArchiveFor(orderMicros) : null;
     if (archive != null) {
@@ -200,14 +189,6 @@ public final class DataVersionRouter {
       addToTable(state, TableIds.toStaged(source.getId()), key, staged.asOfMicros());
     }
     return result;
-  }
-
-  /** Adds {@code row} to the superseded records of {@code storedRow}, if it loses to that row. */
-  private void recordLoser(int tableId, RowBlockReader key) {
-    if (storedRow.inheritSupersededRecords(row)) {
-      entry.addSourceRow(
-          tableId, keyHash, key, storedRow.bytes, storedRow.offset, storedRow.length);
-    }
   }
 
   /**

@@ -9,7 +9,6 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.core.row.RowTrailer;
-import dev.genlock.core.row.SupersededRecords;
 import dev.genlock.store.materialization.generation.TransformPlan;
 import dev.genlock.transform.StoredColumn;
 import dev.genlock.transform.TransformEvaluator;
@@ -152,9 +151,6 @@ public final class RowExpander {
               + RowTrailer.MAX_SIZE
               + Integer.BYTES
               + (long) DerivedColumns.SHORT_HEADER_SIZE * target.columns().size();
-      if (SupersededRecords.findColumn(bytes, offset, projection.getRowLength()) >= 0) {
-        freeBytes -= SupersededRecords.COLUMN_SIZE;
-      }
       for (StoredColumn column : target.columns()) {
         Integer viewId = target.firstViewIds().get(column.getId());
         if (viewId != null && !RowHeader.isTombstone(bytes, offset)) {
@@ -225,10 +221,7 @@ public final class RowExpander {
     }
   }
 
-  /**
-   * Appends the row with its {@link SupersededRecords} and exactly the target's columns. Those that
-   * it has are not recomputed.
-   */
+  /** Appends the row with exactly the target's columns. Those that it has are not recomputed. */
   void appendRecord(
       int recordId,
       TransformPlan.Target target,
@@ -255,10 +248,6 @@ public final class RowExpander {
       return;
     }
     record.begin(row, offset, length);
-    int supersededPosition = SupersededRecords.findColumn(row, offset, length);
-    if (supersededPosition >= 0) {
-      record.copyColumn(row, supersededPosition);
-    }
     int start = DerivedColumns.getStart(row, offset, length);
     int end = DerivedColumns.getEnd(offset, length);
     for (int i = 0; i < target.columns().size(); i++) {

@@ -4,7 +4,6 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowPosition;
 import dev.genlock.core.row.RowTrailer;
-import dev.genlock.core.row.SupersededRecords;
 
 /** A reusable reference to an encoded source row. Its methods never change the row's bytes. */
 public final class RowSlice {
@@ -32,25 +31,6 @@ public final class RowSlice {
   void setOrderMicros(long orderMicros) {
     long correctionNumber = RowTrailer.getCorrectionNumber(bytes, offset, length);
     setRow(RowTrailer.setTrailer(bytes, offset, length, orderMicros, correctionNumber));
-  }
-
-  /**
-   * Refers to a copy of the row whose {@link SupersededRecords} cover {@code loser}. Returns false,
-   * and keeps the row, if they are unchanged or {@code loser} is not the lesser row.
-   */
-  boolean inheritSupersededRecords(RowSlice loser) {
-    RowPosition position = readPosition();
-    RowPosition loserPosition = loser.readPosition();
-    SupersededRecords merged =
-        position.compareTo(loserPosition) > 0 ? position.merge(loserPosition).superseded() : null;
-    byte[] copy =
-        merged == null || merged.equals(position.superseded())
-            ? null
-            : merged.addToRow(bytes, offset, length);
-    if (copy != null) {
-      setRow(copy);
-    }
-    return copy != null;
   }
 
   long getOrderMicros() {
