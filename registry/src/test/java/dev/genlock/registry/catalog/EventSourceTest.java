@@ -645,6 +645,7 @@ class EventSourceTest extends DataVersionFixture {
     "never, old repair old pause close:old new",
     "1m, old merge old pause close:old new",
     "1m, merge pause new",
+    "1m, old repair old pause merge close:old new",
     "never, merge pause new",
     "1d, merge merge pause new",
     "never, old repair old pause push close:old new",

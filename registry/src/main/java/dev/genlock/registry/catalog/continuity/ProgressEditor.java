@@ -373,7 +373,10 @@ public final class ProgressEditor {
     }
   }
 
-  /** Records when the pushes beside a session last resumed after a pause of over max_idle. */
+  /**
+   * Records when the pushes and merge loads beside a session last resumed after a pause of over
+   * max_idle.
+   */
   private void trackPushRun(List<Interval> periods, long lastMicros) {
     for (Interval period : Interval.merge(periods, 0)) {
       // A period that continues an earlier report starts with that report's last push.
@@ -457,6 +460,9 @@ public final class ProgressEditor {
    */
   private void addMergeLoad(Interval period, boolean isCurrent) {
     long maxLagMicros = source.getMaxPushPauseMicros();
+    if (!inputs.isEmpty() && !createContinuity().hasPushInput()) {
+      trackPushRun(List.of(period), pushes.getLastMicros());
+    }
     pushes = pushes.withPeriods(List.of(period), maxLagMicros);
     if (inputs.isEmpty()
         && isCurrent
