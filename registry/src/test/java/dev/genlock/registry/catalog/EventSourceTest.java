@@ -645,6 +645,9 @@ class EventSourceTest extends DataVersionFixture {
     "never, old repair old pause close:old new",
     "1m, old merge old pause close:old new",
     "1m, merge pause new",
+    "1d, merge open:trial close:trial merge pause new",
+    "never, merge open:trial close:trial merge pause new",
+    "1m, merge open:trial close:trial merge pause merge new",
     "1m, old repair old pause merge close:old new",
     "never, merge pause new",
     "1d, merge merge pause new",
@@ -671,6 +674,8 @@ class EventSourceTest extends DataVersionFixture {
     "1m, old repair old close:old new",
     "1m, old merge old close:old new",
     "1m, merge new",
+    "1d, merge open:trial close:trial merge merge merge merge new",
+    "never, merge open:trial close:trial merge merge merge merge new",
     "never, merge merge merge merge new",
     "1d, merge merge merge merge new",
   })
@@ -706,6 +711,7 @@ class EventSourceTest extends DataVersionFixture {
           push(1);
           advanceTime(SECOND.multipliedBy(3));
         }
+        case "open:trial" -> openWriter("trial");
         case String close when close.startsWith("close:") ->
             call(new AdminRequest.CloseWriter("stats", 1, close.replace("close:", ""), 0));
         default -> produceEvents(step);

@@ -462,6 +462,9 @@ public final class ProgressEditor {
     long maxLagMicros = source.getMaxPushPauseMicros();
     if (!inputs.isEmpty() && !createContinuity().hasPushInput()) {
       trackPushRun(List.of(period), pushes.getLastMicros());
+    } else if (streamStart != null && streamStart.firstMicros() == Long.MAX_VALUE) {
+      // The loads succeed the closed inputs.
+      addStreamTimes(SourceDefinition.PUSH_INPUT, period.startMicros());
     }
     pushes = pushes.withPeriods(List.of(period), maxLagMicros);
     if (inputs.isEmpty()
