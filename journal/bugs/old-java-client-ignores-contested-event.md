@@ -8,4 +8,5 @@
 
 **Open.** No fix was built. The later grouping's primary sees the same row if it is the replay of an event that has moved since, so refusing it for old clients would refuse their replays. Only the first grouping, on another shard, can tell.
 
-**Test.** None.
+**Test.** `EventCollisionTest.acknowledgedEventOfAnOldClientIsCounted`, marked as expected to fail. It does not run that client, but writes each grouping's copy and reads only the errors, as that client does for later groupings.
+`oldClientGetsARefusalOfAnEventWithALaterCreatedTime` is its control.

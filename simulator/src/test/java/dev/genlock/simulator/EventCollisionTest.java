@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.genlock.client.DataVersionClient;
 import dev.genlock.client.FeatureReader;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.Watermark;
+import dev.genlock.core.row.EventFanOut;
+import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +127,27 @@ class EventCollisionTest extends EventClusterFixture {
   }
 
   @Test
+  void oldClientGetsARefusalOfAnEventWithALaterCreatedTime() {
+    writeRows(List.of(first.toRow()));
+
+    assertThatThrownBy(() -> writeWithoutContestedCheck(second, first.timeMicros() + 1_000_000))
+        .hasMessageContaining("unique in the source");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "old-java-client-ignores-contested-event",
+      withExceptions = AssertionError.class)
+  void acknowledgedEventOfAnOldClientIsCounted() {
+    writeRows(List.of(first.toRow()));
+
+    Throwable refusal =
+        catchThrowable(() -> writeWithoutContestedCheck(second, first.timeMicros() - 1_000_000));
+
+    assertThat(readSum()).isEqualTo(refusal == null ? 35.0 : 10.0);
+  }
+
+  @Test
   void movedEventMayPrecedeItsOldVersionAndItsRetractionInOneWrite() {
     List<Map<String, Object>> rows = List.of(second.toRow(), first.toRow(), first.toRetraction());
     List<Integer> ageSeconds = List.of(1, 3, 2);
@@ -196,6 +221,20 @@ class EventCollisionTest extends EventClusterFixture {
         .hasMessageContaining("unique in the source");
 
     assertThat(readSum()).isEqualTo(10.0);
+  }
+
+  /** Writes like the Java client of 0.4.0, which reads only the errors of later groupings. */
+  private void writeWithoutContestedCheck(Sale sale, long createdMicros) {
+    SourceGeneration source = sales.getSource();
+    List<RowBlockWriter> copies =
+        new EventFanOut(source.definition())
+            .splitRows(sales.encodeRows(List.of(sale.toRow()), createdMicros));
+    for (int index = 0; index < copies.size(); index++) {
+      int keyspaceId = cluster.getImage().sources().get(source.id() + index).keyspaceId();
+      awaitResult(
+          client.writeBlockAsync(
+              keyspaceId, copies.get(index).toByteArray(), ClientRequest.WriteKind.PUSH, null));
+    }
   }
 
   private Object readSum() {
