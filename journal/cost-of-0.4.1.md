@@ -46,3 +46,30 @@ Three alternating runs of 0.4.0 and of 3ea8d4c1 on the same kind of VM:
 
 The new code had 13,000 to 15,000 refused writes in each run of `aggregates.yaml`. Its server CPU per vector was 7% higher in both workloads.
 The sparse and ranking workloads with seed 2 were no slower than on 0.4.0, but a timeout cut several of those runs, and the host favoured the new code on the sparse one.
+
+## The first workload again, at c94b5b1c
+
+Three alternating runs of 0.4.0 and of c94b5b1c on the same kind of VM. `--json` adds the counts of failed writes.
+
+```sh
+./genlock bench --workload dense.yaml --set entities.customer.key_count=150000 --warmup 22 --duration 20 --rate 600000 --json
+```
+
+| | 0.4.0 | c94b5b1c |
+|---|---|---|
+| Read p50, ms | 0.99, 1.04, 0.67 | 1.30, 0.73, 0.64 |
+| First window's read p99, ms | **27.90**, **24.45**, 7.78 | **10.43**, 9.28, 7.04 |
+| Second window's read p99, ms | **12.61**, **16.77**, 4.77 | **14.14**, 7.52, 5.95 |
+| Server CPU per vector, µs | 15.5, 15.5, 15.9 | 15.7, 17.2, 16.8 |
+| Client CPU per vector, µs | 21.0, 21.4, 23.1 | 19.8, 21.9, 22.4 |
+| Write p99, ms | 215, 346, 142 | 170, 109, 60 |
+| Resident memory with 4.08 GB of tables, GB | 9.66, 9.98, 9.80 | 8.62, 8.54, 8.61 |
+| Reads of the warm-up with "a shard has no reachable reader" | 36,132, 3,603, 511 | 0, 0, 0 |
+| Those that the client refused as `OVERLOADED` | 9,766, 0, 185 | 0, 0, 0 |
+| Those that the load generator was too late to send | 12,130, 0, 0 | 0, 0, 0 |
+| The vCPUs' wait for the host, s | 246, 241, 142 | 151, 190, 167 |
+
+No answer was wrong, in the warm-up or after it. After the warm-up, no read or write failed or was refused. The report does not count the warm-up's writes.
+
+The host was much busier than in the first measurement. Two runs of 0.4.0 and one of c94b5b1c missed the limit of 10 ms, and the ranges of all latencies overlap, so they show no difference.
+The median server CPU per vector is 8% higher, and above the range of 0.4.0; the three pairs differ by 2, 11 and 6%. The cause was not traced. The median resident memory is 12% lower.
