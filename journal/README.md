@@ -80,6 +80,7 @@ Each file records one design decision: the problem, the options with their measu
 - [A rolling restart at peak load](rolling-restart.md)
 - [The run with 40M entities](full-size-data.md)
 - [The main job with 40M entities, rollouts and the echo](full-size-rollouts.md)
+- [Operations on real processes at ten times the size](operations-at-the-limit.md)
 - [One policy for shard counts and caches](keyspace-layout.md)
 - [The one-tenth model on real machines](one-tenth-model.md)
 - [Overload of the network](overload.md)

@@ -26,6 +26,8 @@ class EventCoverageOracleTest {
   void mergeLoadWithoutAPeriodCountsIfItContinuesTheHistoryAndHidesNoHole() {
     List<EventCoverageHistory> histories = runHistories(true);
 
+    assertThat(histories.stream().filter(history -> history.repairCount > 0).count())
+        .isGreaterThan(SEED_COUNT / 3);
     assertThat(histories.stream().filter(history -> history.continuingMergeCount > 0).count())
         .isGreaterThan(SEED_COUNT / 3);
     assertThat(histories.stream().filter(history -> history.skippingMergeCount > 0).count())
