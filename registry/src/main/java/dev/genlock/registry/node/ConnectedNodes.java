@@ -50,7 +50,11 @@ final class ConnectedNodes {
   }
 
   private record Heartbeat(
-      long incarnation, long requestId, long memoryUsedBytes, long receivedNanos) {}
+      long incarnation,
+      long knownEpoch,
+      long requestId,
+      long memoryUsedBytes,
+      long receivedNanos) {}
 
   private final EventLoop loop;
   private final Map<String, NodeConnection> connections = new TreeMap<>();
@@ -60,6 +64,7 @@ final class ConnectedNodes {
   private final Map<Long, EventLoop.Timer> statusWindow = new HashMap<>();
   private long nextRequestId = 1;
   private long newestEpoch;
+  private long otherLeaderEpoch;
   private boolean noticeScheduled;
   private long noticeSentNanos;
 
@@ -80,6 +85,14 @@ final class ConnectedNodes {
   /** A figure from an earlier term can be arbitrarily old. */
   void clearMemoryUse() {
     newestHeartbeats.clear();
+  }
+
+  /**
+   * Records that another registry process has led at {@code epoch}. It may have received newer
+   * figures than those of earlier epochs, which a cut can also deliver late.
+   */
+  void recordOtherLeader(long epoch) {
+    otherLeaderEpoch = epoch;
   }
 
   /** The node has restarted, so its connection and its last figure are another process's. */
@@ -103,16 +116,19 @@ final class ConnectedNodes {
         request.nodeId(),
         new Heartbeat(
             request.incarnation(),
+            request.knownEpoch(),
             request.requestId(),
             request.memoryUsedBytes(),
             loop.getNanoTime()));
     return true;
   }
 
-  /** Returns the value in the node's newest heartbeat, or 0. */
+  /** Returns the value in the node's newest heartbeat, or 0 if it has none or an outdated one. */
   long getMemoryUsedBytes(String nodeId) {
     Heartbeat newest = newestHeartbeats.get(nodeId);
-    return newest == null ? 0 : newest.memoryUsedBytes;
+    return newest == null || Math.max(newest.knownEpoch, newest.incarnation) < otherLeaderEpoch
+        ? 0
+        : newest.memoryUsedBytes;
   }
 
   /** Returns true if the closed {@code connection} was the current one of its node. */

@@ -96,7 +96,7 @@ final class Proposer {
   }
 
   void onApplied(LogEntry entry) {
-    if (entry.proposerId() != proposerId) {
+    if (!isOwnEntry(entry)) {
       return;
     }
     appliedSequence = Math.max(appliedSequence, entry.sequence());
@@ -105,6 +105,10 @@ final class Proposer {
       submission.timeout.cancel();
       submission.onApplied.run();
     }
+  }
+
+  boolean isOwnEntry(LogEntry entry) {
+    return entry.proposerId() == proposerId;
   }
 
   /** Returns true if the log has not committed anything that was submitted recently. */

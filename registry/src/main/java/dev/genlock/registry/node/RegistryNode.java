@@ -245,6 +245,10 @@ public final class RegistryNode implements LogListener {
     if (part != null) {
       transactions.onPartApplied(part, result != null);
     }
+    // A deposed leader can be elected again before it has noticed the change.
+    if (!proposer.isOwnEntry(entry)) {
+      connectedNodes.recordOtherLeader(getImage().epoch());
+    }
     proposer.onApplied(entry);
   }
 
@@ -312,6 +316,7 @@ public final class RegistryNode implements LogListener {
     state.installSnapshot(snapshot);
     checkClusterVersion();
     clock.observeCommittedTime(state.getClusterTimeMicros());
+    connectedNodes.recordOtherLeader(getImage().epoch());
     history.clear();
     failureTimes.clear();
     catalog.onSnapshotInstalled();

@@ -13,6 +13,7 @@ import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.registry.state.LogEntry;
 import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
@@ -89,6 +90,33 @@ class LeaseTest {
         new NodeMessage.LeaseRequest(
             delayedRequestId, "n0", store.getIncarnation(), 0, 900, List.of(), List.of(), false));
 
+    assertThat(getMemoryUsedBytes()).isEqualTo(5);
+  }
+
+  @Test
+  void memoryReportFromBeforeTheEpochOfAnotherLeaderIsIgnored() {
+    long oldEpoch = registry.getImage().epoch();
+    registry.createKeyspace(1);
+    registry.loop.runForMillis(500);
+    store.silent = true;
+    store.sendMessage(
+        new NodeMessage.LeaseRequest(
+            store.requestLease(),
+            "n0",
+            store.getIncarnation(),
+            oldEpoch,
+            900,
+            List.of(),
+            List.of(),
+            false));
+    assertThat(getMemoryUsedBytes()).isEqualTo(900);
+
+    registry.node.apply(
+        new LogEntry(/* proposerId= */ 1, 1, registry.node.getClusterTimeMicros(), null).encode());
+    assertThat(getMemoryUsedBytes()).isZero();
+
+    store.memoryUsedBytes = 5;
+    store.requestLease();
     assertThat(getMemoryUsedBytes()).isEqualTo(5);
   }
 
