@@ -10,6 +10,7 @@ import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.PromotionWatch;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -226,6 +227,40 @@ class RestoredCatalogTest extends RestoreFixture {
     target.apply(formatSource(settings + "2h"));
 
     assertThat(target.findSource(number).expiryPausedAtMicros()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stats, ', retention: 1m'", "stats, ''", "other, ', retention: 1m'", "other, ''"})
+  void repeatedAppliesExpireNoRowOfANewGeneration(String name, String firstRetention) {
+    long backupMicros = host.getClusterTimeMicros();
+    restoreCatalog(target, exportCatalog(this));
+    target.advanceTime(HOUR);
+
+    applyNewGeneration(name, firstRetention);
+    applyNewGeneration(name, ", retention: 1m");
+    SourceGeneration source = applyNewGeneration(name, ", retention: 1d");
+    assertThat(source.computeExpiredBeforeMicros(target.host.getClusterTimeMicros()))
+        .isEqualTo(backupMicros - MINUTE.toNanos() / 1000);
+
+    target.call(
+        new AdminRequest.DeclareComplete(List.of(name + "@" + source.number()), null, "replayed"));
+    assertThat(target.host.getImage().sources().get(source.id()).expiryPausedAtMicros()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stats", "other"})
+  void generationFromAfterTheDeclarationExpiresItsRows(String name) {
+    restoreCatalog(target, exportCatalog(this));
+    declareComplete(
+        target.apply(formatSource(SETTINGS, "other")).sources().getFirst().generation());
+    target.advanceTime(MINUTE);
+
+    assertThat(applyNewGeneration(name, ", retention: 1m").expiryPausedAtMicros()).isNull();
+  }
+
+  private SourceGeneration applyNewGeneration(String name, String settings) {
+    target.apply(formatSource(SETTINGS + settings, "added").replace("stats", name));
+    return target.host.getImage().sources().lastEntry().getValue();
   }
 
   @Test

@@ -76,9 +76,10 @@ public final class DefinitionManager {
     for (SourceDefinition source : definitions.sources()) {
       // The groupings of a new generation get one number, and consecutive table ids.
       int nextNumber = RestoreManager.getNextSourceNumber(editor, source.name());
-      source
-          .listGroupings()
-          .forEach(grouping -> sources.add(applySource(definitions, grouping, nextNumber)));
+      Long pauseMicros = RestoreManager.findInitialPauseMicros(editor, source.name());
+      for (SourceDefinition grouping : source.listGroupings()) {
+        sources.add(applySource(definitions, grouping, nextNumber, pauseMicros));
+      }
     }
     List<DefinitionsReply.View> views = new ArrayList<>();
     long changeCount = 0;
@@ -104,7 +105,10 @@ public final class DefinitionManager {
   }
 
   private DefinitionsReply.Source applySource(
-      CheckedDefinitions definitions, SourceDefinition definition, int nextNumber) {
+      CheckedDefinitions definitions,
+      SourceDefinition definition,
+      int nextNumber,
+      @Nullable Long pauseMicros) {
     String name = definition.name();
     String fingerprint = Fingerprints.compute(definition);
     Integer existingId = editor.sources.unretiredIdsByFingerprint().get(fingerprint);
@@ -146,7 +150,8 @@ public final class DefinitionManager {
                   getOrCreateKeyspace(definition.entities()),
                   List.copyOf(projectionIds),
                   new TreeMap<>())
-              .withReadableSinceMicros(SourceGeneration.NOT_READABLE);
+              .withReadableSinceMicros(SourceGeneration.NOT_READABLE)
+              .withExpiryPausedAtMicros(pauseMicros);
       createProgress(editor, source);
     }
     if (!source.equals(editor.image.sources.find(source.id()))) {

@@ -334,6 +334,28 @@ public final class RestoreManager {
         : null;
   }
 
+  /**
+   * Returns the time of the backup if a new generation of {@code sourceName} may come from a
+   * repeated apply, whose retention a later one lengthens. A new source has no gap of its own, so
+   * that of the current generation of any other source counts.
+   */
+  static @Nullable Long findInitialPauseMicros(CatalogEditor editor, String sourceName) {
+    RestoreState restore = editor.restore;
+    if (restore == null) {
+      return null;
+    }
+    Integer previousId = editor.sources.currentIds().get(sourceName);
+    SourceGeneration previous = previousId == null ? null : editor.image.sources.find(previousId);
+    boolean isPaused =
+        previous == null
+            ? editor.sources.currentIds().values().stream()
+                .filter(id -> editor.image.sources.find(id) != null)
+                .anyMatch(id -> findOpenGapMicros(editor, id) != null)
+            : previous.expiryPausedAtMicros() != null
+                || findOpenGapMicros(editor, previous.id()) != null;
+    return isPaused ? Long.valueOf(restore.backupMicros()) : null;
+  }
+
   public static void resumeExpiry(CatalogEditor editor, AdminRequest.DeclareComplete request) {
     request.sources().forEach(text -> resumeExpiry(editor, GenerationName.parse(text).name()));
   }
