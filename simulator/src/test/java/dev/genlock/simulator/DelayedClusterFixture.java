@@ -58,6 +58,12 @@ abstract class DelayedClusterFixture extends SourceClusterFixture {
 
   /** Replaces the disks of one shard's voters, and recovers the shards that this stops. */
   void recoverFromEmptyVoters() {
+    replaceVoterDisks();
+    recoverStoppedShards();
+  }
+
+  /** Restarts the voters of the first shard with empty disks. */
+  void replaceVoterDisks() {
     Roster lost = cluster.getImage().rosters().firstEntry().getValue();
     for (SimulatedStoreServer store : cluster.storeServers) {
       if (lost.findVoter(store.getHost().getName()) != null) {
@@ -66,6 +72,9 @@ abstract class DelayedClusterFixture extends SourceClusterFixture {
       }
     }
     runForMillis(15_000);
+  }
+
+  void recoverStoppedShards() {
     for (Roster roster : cluster.getImage().rosters().values()) {
       if (roster.readers().isEmpty()) {
         callAdmin(new AdminRequest.RecoverShard(roster.shardId()));

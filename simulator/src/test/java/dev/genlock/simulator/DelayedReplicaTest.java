@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.FeatureVector;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.state.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,33 @@ class DelayedReplicaTest extends DelayedClusterFixture {
     assertThat(hasDelayedReaders(cluster.storeServers.size() - 3)).isTrue();
     cluster.storeServers.forEach(store -> store.crash(true, 1_000_000_000L));
     runForMillis(20_000);
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).getValue(0))
+          .isEqualTo(key < WRITTEN_KEY_COUNT ? "new" : "kept");
+    }
+  }
+
+  @Test
+  void secondRecoveryContinuesFromAnotherReplicaIfTheFirstSavedNothing() {
+    awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "kept")));
+    replaceVoterDisks();
+    int shardId = cluster.getImage().rosters().firstKey();
+    cluster.storeServers.subList(3, 6).forEach(store -> store.getDisk().stall(3_000_000_000L));
+    var recovery = client.callAdminAsync(new AdminRequest.RecoverShard(shardId));
+    runForMillis(2000);
+    String chosenId = cluster.getImage().rosters().get(shardId).primary();
+    cluster.storeServers.stream()
+        .filter(store -> store.getHost().getName().equals(chosenId))
+        .forEach(store -> store.crash(true, 1_000_000_000L));
+    runForMillis(20_000);
+    assertThat(recovery.exceptionNow()).hasMessageContaining("before it had saved shard");
+    assertThat(cluster.getImage().rosters().get(shardId).listDelayedReaders()).isEmpty();
+
+    recoverStoppedShards();
+    awaitResult(writer.writeAsync(createRows(0, WRITTEN_KEY_COUNT, "new")));
+    runForMillis(60_000);
+
+    assertThat(hasDelayedReaders(3)).isTrue();
     for (int key = 0; key < KEY_COUNT; key++) {
       assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).getValue(0))
           .isEqualTo(key < WRITTEN_KEY_COUNT ? "new" : "kept");

@@ -279,6 +279,15 @@ public final class ReplicaSet {
         && roster.primary().equals(self.nodeId())) {
       current.addDisk();
     }
+    // Until the chosen replica is on disk, another recovery may need this one.
+    if (current != null
+        && current.isDelayedReplica()
+        && current.mayContinueShard()
+        && roster.recovering()
+        && current.getRoster().forcedRecoveryEpoch() != roster.forcedRecoveryEpoch()) {
+      current.markSuperseded();
+      return;
+    }
     boolean isDelayedReplica = roster.isDelayed() && !needsDisk && !mayServe;
     // A forced recovery issues the indexes of lost entries again.
     if (current != null

@@ -57,6 +57,7 @@ public final class ShardReplica {
   private long term;
   private long voterEpoch;
   private boolean mayHaveDiverged;
+  private boolean isSuperseded;
 
   /** The primary of {@link #term}, or null if the roster that named it has no such reader. */
   private Roster.@Nullable Reader primaryProcess;
@@ -149,7 +150,16 @@ public final class ShardReplica {
   public boolean isServingDelayed() {
     return role instanceof DelayedFollower follower
         && follower.entries.isReady()
-        && !context.isWarmingUp;
+        && !context.isWarmingUp
+        && !isSuperseded;
+  }
+
+  /**
+   * Makes a delayed replica from before a forced recovery ignore all messages until {@link
+   * #addDisk}. It then donates no rows, and refuses reads once its closure has expired.
+   */
+  void markSuperseded() {
+    isSuperseded = true;
   }
 
   /** Returns whether this delayed replica has had no valid closure for seconds. */
@@ -339,6 +349,7 @@ public final class ShardReplica {
 
   /** Turns a cache or delayed replica that a forced recovery has chosen into a voter. */
   void addDisk() {
+    isSuperseded = false;
     if (isDelayedReplica()) {
       endRole(term, "");
     }
@@ -396,6 +407,9 @@ public final class ShardReplica {
   }
 
   void receive(Roster.Reader sender, PeerMessage message) {
+    if (isSuperseded) {
+      return;
+    }
     if (isDelayedReplica()
         && !(message instanceof SnapshotRequest || message instanceof SnapshotEnd)) {
       role.receive(sender, message);
