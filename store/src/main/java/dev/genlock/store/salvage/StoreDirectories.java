@@ -47,7 +47,12 @@ public final class StoreDirectories implements AutoCloseable {
   private static final Comparator<LogEnd> LOG_ORDER =
       Comparator.comparingLong(LogEnd::term).thenComparingLong(LogEnd::index);
 
-  private record LogEnd(OfflineDisk disk, long term, long index) {}
+  /** {@code lastIndexByTerm} has the terms of the log's checkpoint and of the entries after it. */
+  private record LogEnd(OfflineDisk disk, long term, long index, Map<Long, Long> lastIndexByTerm) {
+    boolean includesLog(LogEnd other) {
+      return lastIndexByTerm.getOrDefault(other.term, -1L) >= other.index;
+    }
+  }
 
   private final List<OfflineDisk> disks = new ArrayList<>();
   private final List<ClusterLayout> layouts = new ArrayList<>();
@@ -61,6 +66,9 @@ public final class StoreDirectories implements AutoCloseable {
     StoreDirectories directories = new StoreDirectories();
     try {
       paths.forEach(path -> directories.addDirectory(path, clusterId));
+      if (directories.hasQuarantinedReplicas()) {
+        directories.checkSkippedLogs();
+      }
       return directories;
     } catch (RuntimeException e) {
       directories.close();
@@ -95,7 +103,7 @@ public final class StoreDirectories implements AutoCloseable {
         new ShardDisk.RecoveryVisitor() {
           @Override
           public void onCheckpoint(int shardId, long index, byte[] header) {
-            ends.put(shardId, new LogEnd(disk, CheckpointHeader.decode(header).term(), index));
+            recordEnd(shardId, CheckpointHeader.decode(header).term(), index);
           }
 
           @Override
@@ -103,11 +111,37 @@ public final class StoreDirectories implements AutoCloseable {
 
           @Override
           public void onEntry(int shardId, long index, byte[] entry) {
-            ends.put(shardId, new LogEnd(disk, new EntryRecord(entry).getEntry().getTerm(), index));
+            recordEnd(shardId, new EntryRecord(entry).getEntry().getTerm(), index);
+          }
+
+          private void recordEnd(int shardId, long term, long index) {
+            LogEnd previous = ends.get(shardId);
+            Map<Long, Long> lastIndexByTerm =
+                previous == null ? new HashMap<>() : previous.lastIndexByTerm;
+            lastIndexByTerm.put(term, index);
+            ends.put(shardId, new LogEnd(disk, term, index, lastIndexByTerm));
           }
         });
     ends.forEach(
         (shardId, end) -> logsByShardId.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(end));
+  }
+
+  /** Only the highest log is read, which lacks the writes that an earlier recovery has lost. */
+  private void checkSkippedLogs() {
+    Set<String> skippedPaths = new TreeSet<>();
+    for (List<LogEnd> logs : logsByShardId.values()) {
+      LogEnd highest = Collections.max(logs, LOG_ORDER);
+      logs.stream()
+          .filter(log -> !highest.includesLog(log))
+          .forEach(log -> skippedPaths.add(log.disk.getPath().normalize().toString()));
+    }
+    if (!skippedPaths.isEmpty()) {
+      throw GenlockException.invalidArgument(
+          "a salvage reads only the newest copy of a shard, which may lack the writes of an earlier"
+              + " recovery; leave out these directories, and salvage them separately with another"
+              + " --output: "
+              + String.join(" ", skippedPaths));
+    }
   }
 
   private boolean hasQuarantinedReplicas() {
