@@ -172,12 +172,14 @@ final class Follower implements ReplicaRole {
       matchedIndex = 0;
       isAckPending = false;
     }
+    // The callbacks must not retain the data of the chunk.
+    long snapshotId = chunk.snapshotId();
     snapshotReceiver.receive(
         chunk,
         sequence -> {
           if (log.hasDisk()) {
             context.links.send(
-                primaryId, new SnapshotAck(shardId, term, chunk.snapshotId(), sequence));
+                primaryId, new SnapshotAck(shardId, term, snapshotId, sequence));
           } else {
             snapshotFetcher.handleChunkStored(sequence);
           }

@@ -74,19 +74,22 @@ final class SnapshotReceiver {
     }
     current.receivedSequence++;
     long diskVersion = log.getDiskVersion();
+    // The callback must not retain the data of the chunk.
+    int sequence = chunk.sequence();
+    boolean isLast = chunk.last();
     Runnable onStored =
         () -> {
           if (diskVersion != log.getDiskVersion()) {
             return;
           }
-          if (chunk.last()) {
+          if (isLast) {
             transfer = null;
             log.startAfter(current.header);
             context.metrics.snapshots.increment();
             onInstalled.run();
           } else {
-            current.storedSequence = chunk.sequence();
-            onChunkStored.accept(chunk.sequence());
+            current.storedSequence = sequence;
+            onChunkStored.accept(sequence);
           }
         };
     if (chunk.sequence() == 0) {

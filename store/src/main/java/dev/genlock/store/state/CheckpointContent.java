@@ -8,7 +8,7 @@ import java.util.List;
 /** What a checkpoint in progress has yet to write, and the files that it has referred to. */
 public final class CheckpointContent {
   /** The rows that the checkpoint holds itself. */
-  final RowBlockWriter rows = new RowBlockWriter();
+  RowBlockWriter rows = new RowBlockWriter(0);
 
   private final List<byte[]> fileChunks = new ArrayList<>();
   private final List<RowFile> retainedFiles = new ArrayList<>();
@@ -21,8 +21,9 @@ public final class CheckpointContent {
     fileChunks.clear();
     if (rows.size() > 0) {
       chunks.add(rows.toByteArray());
-      rows.clear();
     }
+    // A replica keeps this object until its next checkpoint, so the buffer is not reused.
+    rows = new RowBlockWriter(0);
     return chunks;
   }
 
