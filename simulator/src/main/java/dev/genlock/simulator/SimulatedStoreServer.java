@@ -103,7 +103,12 @@ final class SimulatedStoreServer implements Server {
             new Address(name, PEER_PORT),
             registryAddresses,
             cluster.memoryLimitBytes,
-            new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
+            new BatchLimits(
+                4 * batchBytes,
+                batchBytes,
+                4 * batchBytes,
+                8 * batchBytes,
+                cluster.copyWindowBytes),
             cluster.shape.frameBudget(),
             cluster.shape.visibility(),
             CAPABILITIES);

@@ -178,8 +178,7 @@ final class Follower implements ReplicaRole {
         chunk,
         sequence -> {
           if (log.hasDisk()) {
-            context.links.send(
-                primaryId, new SnapshotAck(shardId, term, snapshotId, sequence));
+            context.links.send(primaryId, new SnapshotAck(shardId, term, snapshotId, sequence));
           } else {
             snapshotFetcher.handleChunkStored(sequence);
           }

@@ -8,6 +8,8 @@ import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableFactory;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What the replicas of one shard loop share. */
 public final class ReplicaContext {
@@ -52,6 +54,7 @@ public final class ReplicaContext {
   /** While true, the node's replicas catch up, but no primary proposes them as readers. */
   boolean isWarmingUp;
 
+  private final Map<String, CopyWindow> copyWindowsByNodeId = new HashMap<>();
   private final long firstId;
   private long nextId;
   private int transferCount;
@@ -104,6 +107,11 @@ public final class ReplicaContext {
 
   void endTransfer() {
     transferCount--;
+  }
+
+  CopyWindow getCopyWindow(String nodeId) {
+    return copyWindowsByNodeId.computeIfAbsent(
+        nodeId, _ -> new CopyWindow(loop, limits.copyWindowBytes()));
   }
 
   boolean mayStartFetch() {

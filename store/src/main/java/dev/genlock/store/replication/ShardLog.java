@@ -33,6 +33,7 @@ final class ShardLog {
   private boolean needsFirstCheckpoint;
   private long truncationCount;
   private long lastAppendNanos;
+  private int maxEntryBytes;
 
   /** Grows when the disk content is deleted, which invalidates earlier disk callbacks. */
   private long diskVersion;
@@ -138,8 +139,18 @@ final class ShardLog {
       context.metrics.truncations.increment();
       truncationCount++;
     }
-    uncommitted.add(entry);
+    addUncommitted(entry);
     storeEntry(entry);
+  }
+
+  /** Returns the size of the largest entry that this process has appended or recovered. */
+  int getMaxEntryBytes() {
+    return maxEntryBytes;
+  }
+
+  private void addUncommitted(LogEntry entry) {
+    uncommitted.add(entry);
+    maxEntryBytes = Math.max(maxEntryBytes, entry.getBytes().length);
   }
 
   private void storeEntry(LogEntry entry) {
@@ -227,7 +238,7 @@ final class ShardLog {
           "shard %d: the disk returned entry %d after entry %d"
               .formatted(state.getShardId(), entry.getIndex(), getLastIndex()));
     }
-    uncommitted.add(entry);
+    addUncommitted(entry);
     storedIndex = entry.getIndex();
     commit(entry.getCommitIndex());
   }
