@@ -6,13 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneCutTest extends ClientFixture {
   private static final int CLIENT_COUNT = 100;
 
   @Test
-  @ExpectedToFail(value = "client-subscribes-in-cut-zone", withExceptions = AssertionError.class)
   void everyClientHasAReachableMetadataNodeWithinFiveSeconds() {
     List<FakeNode> cutNodes =
         Stream.of("e", "f", "g", "h").map(id -> new FakeNode(id, cluster)).toList();

@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * Owns the subscription to one store node, the metadata node, which supplies topology and route
  * updates and cluster time, and relays administrative calls. Loop only, except where noted.
  *
- * <p>The metadata node is replaced by a random node when it fails a ping, and during a stall of
- * writes by a node that has a newer image. No read depends on it: a client with outdated routes is
- * refused by the nodes that it reads from. The active model is known only while it answers pings.
+ * <p>The metadata node is replaced by a random node, of another zone if possible, when it fails a
+ * ping, and during a stall of writes by a node that has a newer image. No read depends on it: a
+ * client with outdated routes is refused by the nodes that it reads from. The active model is known
+ * only while it answers pings.
  */
 public final class MetadataSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataSubscription.class);
@@ -67,6 +68,9 @@ public final class MetadataSubscription {
 
   /** The nodes at which subscribing has failed since it last succeeded. */
   private final Set<Address> failedAddresses = new HashSet<>();
+
+  /** The zones of {@link #failedAddresses}. */
+  private final Set<String> failedZones = new HashSet<>();
 
   private volatile @Nullable NodeLink link;
   private @Nullable String clusterId;
@@ -133,8 +137,21 @@ public final class MetadataSubscription {
       LinkHealth best =
           Collections.min(candidates.stream().map(c -> c.getHealth(nowNanos)).toList());
       candidates = candidates.stream().filter(c -> c.getHealth(nowNanos) == best).toList();
+      candidates = excludeFailedZones(candidates);
     }
     subscribe(candidates.get(context.loop.getRandom().nextInt(candidates.size())));
+  }
+
+  /**
+   * Returns the {@code candidates} that are known to be outside {@link #failedZones}, or all if
+   * there is none. An unused node of an unreachable zone counts as healthy, and costs a timeout.
+   */
+  private List<NodeLink> excludeFailedZones(List<NodeLink> candidates) {
+    List<NodeLink> others =
+        candidates.stream()
+            .filter(other -> !other.getZone().isEmpty() && !failedZones.contains(other.getZone()))
+            .toList();
+    return failedZones.isEmpty() || others.isEmpty() ? candidates : others;
   }
 
   private void subscribe(NodeLink target) {
@@ -166,6 +183,7 @@ public final class MetadataSubscription {
           clusterId = update.clusterId();
           context.setClusterRefusal(null);
           failedAddresses.clear();
+          failedZones.clear();
           applyUpdate(update);
           sendPing(target, /* first= */ true);
         });
@@ -409,6 +427,7 @@ public final class MetadataSubscription {
   private void failOver(String reason) {
     if (link != null) {
       failedAddresses.add(link.address);
+      failedZones.add(link.getZone());
     }
     unsubscribe(reason);
     schedule(
