@@ -6,10 +6,10 @@
 
 **Cause.** 0.4.0 stored no first record time, and the node resumes after the first records. So the source's first write dates the topic.
 
-**Fix.** A node that resumes asks the broker for each partition's first timestamp, and reports those of the partitions that it has read. It does so only if it has missed no record. If the broker has since deleted the first records, the first remaining one counts, so the time before it still needs `--complete-since`.
+**Fix.** A node that resumes from an earlier release's checkpoint reads each partition's first committed record, and reports the timestamps of the partitions that it has read. It does so only if it has missed no record. If the broker has since deleted the first records, the first remaining one counts, so the time before it still needs `--complete-since`.
 
 **Rejected.** Trusting such an input without limit would bring back [a wrong answer](new-topic-hides-time-after-load.md).
 
 **Test.** `StatedIntervalTest.recordsThatAnEarlierReleaseHasReadDateTheTopic` and `skippedRecordsDoNotDateTheTopicAfterARestart`.
 
-**Cost.** One request to the broker when a node resumes.
+**Cost.** One more read of each partition's start, of up to 10 s, at the first start after the upgrade. The first version of this fix caused [a wrong answer](aborted-record-dates-topic-after-restart.md).

@@ -80,6 +80,58 @@ class KafkaEndToEndTest extends KafkaFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradedTopicContinuesALoadOnlyByACommittedRecord(boolean isCommitted) throws Exception {
+    String definitions =
+        """
+        sources:
+          - {name: %1$s_stats, timestamp_field: event_time, event_id: id, max_lag: 1h, max_idle: 1m, columns: [{name: id, type: int64}],
+             groupings: [{entities: [restaurant], retention: never}]}
+        views:
+          - {name: %1$s, source: %1$s_stats, group_by: [restaurant], max_staleness: never,
+             features: [{name: orders, type: int64, function: count, window: 1h}]}
+        """
+            .formatted(topic);
+    cluster.runForJson(
+        "apply", Files.writeString(directory.resolve("events.yaml"), definitions), "--wait");
+    Instant asOf = now.minus(Duration.ofMinutes(10));
+    String event = "{\"restaurant_id\": 7, \"event_time\": \"%s\", \"id\": 1}".formatted(asOf);
+    cluster.runForJson(
+        "load",
+        topic + "_stats@2",
+        Files.writeString(directory.resolve("events.jsonl"), event),
+        "--complete-since=beginning",
+        "--as-of=" + asOf);
+    createTopic(2, Map.of());
+    try (KafkaProducer<String, String> transactional =
+        broker.createProducer(Map.of("transactional.id", topic))) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>(topic, 0, asOf.toEpochMilli(), null, event)).get();
+      if (isCommitted) {
+        transactional.commitTransaction();
+      } else {
+        transactional.abortTransaction();
+      }
+    }
+    waitUntil(() -> assertThat(fetchStableOffset()).isEqualTo(2));
+    sendValue(0, event);
+    String partitionName = getFirstPartitionName();
+    saveLegacyCheckpoint(2, Map.of(partitionName, 2L, partitionName.replaceAll("0$", "1"), 0L));
+
+    ingesters.add(KafkaIngester.start(client, createSettings(2, "kafka", null), meters));
+    waitUntil(() -> assertThat(sumPositions(getSourceStatus(2))).isEqualTo(3));
+
+    client.requireEpoch(cluster.runForJson("status").path("epoch").asLong());
+    try (FeatureReader orders = client.openViewReader(topic, 2)) {
+      waitUntil(
+          () ->
+              assertThat(orders.getVector(Map.of("restaurant_id", 7)).getStatus(0))
+                  .isEqualTo(isCommitted ? FeatureStatus.PRESENT : FeatureStatus.INCOMPLETE));
+    }
+  }
+
   @Test
   void idleTopicStaysContinuousButAnUnreachableBrokerMakesTheSourceLag() throws Exception {
     createTopic(2, Map.of());

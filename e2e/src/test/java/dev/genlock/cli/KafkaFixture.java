@@ -32,12 +32,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.awaitility.core.ThrowingRunnable;
@@ -298,8 +300,12 @@ abstract class KafkaFixture {
    * Saves a checkpoint without a resume state, as the migration leaves it of an earlier release.
    */
   void saveLegacyCheckpoint(Map<String, Long> positions) {
+    saveLegacyCheckpoint(1, positions);
+  }
+
+  void saveLegacyCheckpoint(int generation, Map<String, Long> positions) {
     WriterSession session =
-        client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka", topic);
+        client.openSession(client.openWriter(topic + "_stats", generation, null), "kafka", topic);
     session.setCompleteSince(WriterSession.BEGINNING);
     session.checkpoint(positions, null);
   }
@@ -333,6 +339,16 @@ abstract class KafkaFixture {
 
   void waitUntilCompactedBefore(long offset) {
     waitUntil(() -> assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(offset));
+  }
+
+  /** Returns the offset before which every transaction of the first partition has ended. */
+  long fetchStableOffset() throws Exception {
+    ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    return admin
+        .listOffsets(Map.of(firstPartition, OffsetSpec.latest()), options)
+        .partitionResult(firstPartition)
+        .get()
+        .offset();
   }
 
   long fetchFirstOffset() {

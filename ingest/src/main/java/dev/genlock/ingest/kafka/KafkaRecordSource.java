@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
 /** Owns the Kafka clients of one topic. Not thread-safe. */
 final class KafkaRecordSource implements RecordSource, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaRecordSource.class);
+  private static final Duration FIRST_RECORDS_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FIRST_RECORDS_POLL_TIMEOUT = Duration.ofMillis(100);
 
   private final IngestSettings settings;
   private final LeaderVerifier leaderVerifier;
@@ -72,7 +75,34 @@ final class KafkaRecordSource implements RecordSource, AutoCloseable {
 
   @Override
   public List<Long> fetchFirstTimestamps() {
-    return admin.fetchFirstTimestamps(describeTopic());
+    // A lookup of offsets by timestamp would also find aborted records.
+    List<TopicPartition> partitions = TopicAdmin.listPartitions(describeTopic());
+    Map<TopicPartition, Long> timestamps = new HashMap<>();
+    long deadlineNanos = System.nanoTime() + FIRST_RECORDS_TIMEOUT.toNanos();
+    KafkaConsumer<byte[], byte[]> reader = createConsumer();
+    try {
+      reader.assign(partitions);
+      reader.seekToBeginning(partitions);
+      while (reader.paused().size() < partitions.size() && deadlineNanos - System.nanoTime() > 0) {
+        ConsumerRecords<byte[], byte[]> records = reader.poll(FIRST_RECORDS_POLL_TIMEOUT);
+        for (TopicPartition partition : records.partitions()) {
+          timestamps.putIfAbsent(partition, records.records(partition).getFirst().timestamp());
+        }
+        reader.pause(
+            partitions.stream()
+                .filter(
+                    partition ->
+                        timestamps.containsKey(partition)
+                            || reader.currentLag(partition).orElse(1) <= 0)
+                .toList());
+      }
+    } catch (KafkaException error) {
+      LOG.warn(
+          "Cannot read the first records of topic {}: {}", settings.topic(), error.getMessage());
+    } finally {
+      reader.close(CloseOptions.timeout(Duration.ZERO));
+    }
+    return partitions.stream().map(partition -> timestamps.getOrDefault(partition, -1L)).toList();
   }
 
   @Override

@@ -50,7 +50,7 @@ interface RecordSource {
    */
   List<Long> fetchOffsetsAt(Instant time);
 
-  /** Returns the timestamp of each partition's first record, or -1 if it has none. */
+  /** Returns the timestamp of each partition's first committed record, or -1 if none is found. */
   List<Long> fetchFirstTimestamps();
 
   /** Returns whether {@link #seek} is in effect. {@link #fetchTopic} may undo it. */

@@ -88,13 +88,6 @@ final class TopicAdmin implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the timestamp of each partition's first record, or -1. */
-  List<Long> fetchFirstTimestamps(TopicDescription topic) {
-    return fetchOffsets(topic, OffsetSpec.forTimestamp(0)).stream()
-        .map(ListOffsetsResultInfo::timestamp)
-        .toList();
-  }
-
   /** Returns {@code min.insync.replicas}, or the greatest int if it is unknown. */
   int fetchMinInSyncCount() {
     Config config = configurationReadable ? fetchConfiguration() : null;

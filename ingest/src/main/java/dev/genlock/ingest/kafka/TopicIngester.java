@@ -108,9 +108,12 @@ final class TopicIngester {
 
   /**
    * Dates the topic by the first records that {@code state} has passed, unless it may have missed
-   * some. Releases before 0.4.1 reported no such time, and no record is read again for it.
+   * some. Only releases before 0.4.1, whose state has no decoding options, reported no such time.
    */
   private void observeSavedRecordTimes(KafkaResumeState state, Topic topic) {
+    if (state.decodingOptions() != null) {
+      return;
+    }
     List<Integer> readPartitions =
         IntStream.range(0, state.partitions().size())
             .filter(

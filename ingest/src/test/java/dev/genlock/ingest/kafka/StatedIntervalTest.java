@@ -67,6 +67,18 @@ class StatedIntervalTest extends IngestFixture {
   }
 
   @Test
+  void restartDoesNotDateTheTopicAgain() {
+    topic.append(0, START_MILLIS, "a", ROW);
+    topic.append(0, START_MILLIS - HOUR_MILLIS, "a", ROW);
+    runNode();
+    topic.deleteBefore(0, 1);
+
+    runNode();
+
+    assertThat(generation.firstRecordMillis).isEqualTo(START_MILLIS);
+  }
+
+  @Test
   void skippedRecordsDoNotDateTheTopicAfterARestart() {
     topic.append(0, START_MILLIS - 2 * HOUR_MILLIS, "a", ROW);
     topic.append(0, START_MILLIS, "a", ROW);
