@@ -1,4 +1,4 @@
-# A store that was rebuilt with rows of 8 MB could run out of heap
+# A store that is rebuilt with rows of 8 MB can run out of heap (partly open)
 
 **Found by** repeating the case of [wide rows](wide-rows-exhaust-store-heap.md) on four overloaded cores.
 
@@ -11,8 +11,9 @@
 
 The soft heap limit plays no part: so small a store uses the serial collector.
 
-**Fix.** `takeChunks` drops the buffer, and the callbacks keep no chunk. A `CopyWindow` for each shard loop and joiner limits the unacknowledged bytes of snapshots and catch-ups, and is charged before the read. A catch-up reserves the size of the log's largest entry until it knows its own.
+**Fix.** `takeChunks` drops the buffer, and the callbacks keep no chunk. That frees the first 60 MiB.
 
-**Test.** `CheckpointContentTest` counts the retained bytes, and `WideRowRebuildTest` the unacknowledged ones. No test covers what the callbacks capture.
+**Open.** The messages of concurrent copies have no limit in bytes. 565e448b added a window for each loop and joiner, with which 8 of 8 such rebuilds passed. It [kept restarted stores from rejoining](wide-row-stalls-rejoin.md), and was reverted.
+The rebuilds were not repeated with the first fix alone.
 
-**Cost.** Shards with wide rows take turns. The window belongs to the sender, so a joiner can still hold one wide record for each loop that sends to it. Repeated chunks, and a message for which commits wait, are outside the window.
+**Test.** `CheckpointContentTest` counts the retained bytes. No test covers what the callbacks capture. The reverted commit has one for the unacknowledged bytes.

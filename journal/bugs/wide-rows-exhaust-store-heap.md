@@ -10,4 +10,4 @@
 
 **Test.** `BackgroundPageTest`.
 
-**Cost.** Shards with wide rows take turns. Rebuilds needed [another fix](rebuild-of-wide-rows-exhausts-heap.md).
+**Cost.** Shards with wide rows take turns. Catch-up reads are still limited per shard.

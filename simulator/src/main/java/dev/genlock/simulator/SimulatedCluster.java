@@ -15,7 +15,6 @@ import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.simulator.machine.SimulatedLoop;
 import dev.genlock.simulator.machine.SimulatedNetwork;
 import dev.genlock.simulator.machine.SimulatedProcess;
-import dev.genlock.store.state.BatchLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,10 +27,6 @@ final class SimulatedCluster implements AutoCloseable {
   final Scheduler scheduler;
   final ClusterShape shape;
   final long memoryLimitBytes;
-
-  /** Applies to the store nodes that are added later. */
-  long copyWindowBytes = BatchLimits.MIN_COPY_WINDOW_BYTES;
-
   final SimulatedNetwork network;
   final SimulatedConsensus consensus;
   final List<Address> registryAddresses = new ArrayList<>();

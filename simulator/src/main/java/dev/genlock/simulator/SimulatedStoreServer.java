@@ -103,12 +103,7 @@ final class SimulatedStoreServer implements Server {
             new Address(name, PEER_PORT),
             registryAddresses,
             cluster.memoryLimitBytes,
-            new BatchLimits(
-                4 * batchBytes,
-                batchBytes,
-                4 * batchBytes,
-                8 * batchBytes,
-                cluster.copyWindowBytes),
+            new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
             cluster.shape.frameBudget(),
             cluster.shape.visibility(),
             CAPABILITIES);

@@ -16,7 +16,6 @@ import dev.genlock.simulator.machine.Scheduler;
 import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.store.replication.VisibilitySettings;
 import dev.genlock.store.round.FrameBudget;
-import dev.genlock.store.state.BatchLimits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -51,7 +50,6 @@ abstract class SourceClusterFixture {
   int shardLoopCount;
   int batchBytes = 1024;
   int maxLogLength = 32;
-  long copyWindowBytes = BatchLimits.MIN_COPY_WINDOW_BYTES;
   VisibilitySettings visibility = VisibilitySettings.DEFAULT;
   Duration readTimeout = Duration.ofSeconds(1);
   Runnable runWhenStaged = () -> {};
@@ -101,7 +99,6 @@ abstract class SourceClusterFixture {
                 visibility,
                 shardLoopCount),
             memoryLimitBytes);
-    cluster.copyWindowBytes = copyWindowBytes;
     while (cluster.storeServers.size() < storeCount) {
       cluster.addStoreServer(cluster.registryAddresses.subList(0, knownRegistryCount));
     }

@@ -52,7 +52,6 @@ final class PeerStream {
   private final ReplicaContext context;
   private final Runnable onReachedTail;
   private final Runnable onCommitReleased;
-  private final CopyWindow.Reservation reservation;
 
   private long replicaId;
   private long rosterVersion;
@@ -112,7 +111,6 @@ final class PeerStream {
     this.context = context;
     this.onReachedTail = onReachedTail;
     this.onCommitReleased = onCommitReleased;
-    reservation = context.getCopyWindow(peer.nodeId()).new Reservation();
     sentIndex = log.getCommitIndex();
     sentTerm = log.getCommitTerm();
   }
@@ -149,11 +147,7 @@ final class PeerStream {
 
   /** Sends what the peer lacks, unless a message is outstanding. */
   void sendNewEntries() {
-    if (isBusy() || matchIndex < sentIndex) {
-      return;
-    }
-    reservation.releaseBytes();
-    if (matchIndex < log.getLastIndex()) {
+    if (!isBusy() && matchIndex >= sentIndex && matchIndex < log.getLastIndex()) {
       silentTicks = 0;
       sendAfter(matchIndex);
     }
@@ -240,34 +234,22 @@ final class PeerStream {
       return;
     }
     silentTicks = 0;
-    if (!current.isWaitingForDisk && !reservation.isWaiting()) {
+    if (!current.isWaitingForDisk) {
       pacer.recordAck(matchIndex, log.getCommitIndex());
-      requestNextChunk(current);
-    }
-  }
-
-  private void requestNextChunk(Snapshot current) {
-    if (snapshot == current) {
-      reserveWindow(context.limits.chunkBytes(), () -> sendNextChunk(current));
-    }
-  }
-
-  /** Slower commits would not speed up a message that waits for those of other shards. */
-  private void reserveWindow(int estimatedBytes, Runnable onGranted) {
-    reservation.requestBytes(estimatedBytes, onGranted);
-    if (reservation.isWaiting() && pacer.suspendPacing()) {
-      onCommitReleased.run();
+      sendNextChunk(current);
     }
   }
 
   private void sendNextChunk(Snapshot current) {
+    if (snapshot != current) {
+      return;
+    }
     byte[] rows =
         current.scan.readChunk(
             context.links.getCopyBudget().limitMessageBytes(context.limits.chunkBytes()));
-    reservation.setBytes(rows.length);
     current.isWaitingForDisk = rows.length == 0 && !current.scan.isFinished();
     if (current.isWaitingForDisk) {
-      context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> requestNextChunk(current));
+      context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> sendNextChunk(current));
       return;
     }
     current.chunk =
@@ -314,7 +296,7 @@ final class PeerStream {
       sendNewEntries();
       return;
     }
-    if (reservation.isWaiting() || (snapshot != null && snapshot.isQueued)) {
+    if (snapshot != null && snapshot.isQueued) {
       return;
     }
     silentTicks++;
@@ -322,9 +304,6 @@ final class PeerStream {
       context.links.awaitReply(peer.nodeId());
     }
     if (snapshot == null) {
-      if (silentTicks >= ABANDON_TICKS && !readingDisk) {
-        reservation.releaseBytes();
-      }
       if (silentTicks % getProbeTicks() == 0) {
         probe();
       }
@@ -350,7 +329,6 @@ final class PeerStream {
 
   void close() {
     closed = true;
-    reservation.releaseBytes();
     endSnapshot();
   }
 
@@ -379,30 +357,18 @@ final class PeerStream {
   }
 
   private void sendAfter(long index) {
-    reservation.releaseBytes();
     if (index >= log.getCommitIndex()) {
       sendEntries(index, log.getTerm(index), log.getEntriesAfter(index));
       return;
     }
+    long lastIndex = log.getCommitIndex();
     if (kind == ReplicaKind.CACHE
         && !hasMatched
-        && log.getCommitIndex() - index > MAX_CACHE_CATCH_UP_ENTRIES) {
+        && lastIndex - index > MAX_CACHE_CATCH_UP_ENTRIES) {
       startSnapshot(index);
       return;
     }
     readingDisk = true;
-    if (hasReachedTail) {
-      // Commits may wait for this message.
-      readEntriesAfter(index);
-    } else {
-      reserveWindow(
-          Math.max(context.limits.catchUpBytes(), log.getMaxEntryBytes()),
-          () -> readEntriesAfter(index));
-    }
-  }
-
-  private void readEntriesAfter(long index) {
-    long lastIndex = log.getCommitIndex();
     log.readEntries(
         index + 1,
         lastIndex,
@@ -419,7 +385,6 @@ final class PeerStream {
     }
     if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
       readingDisk = false;
-      reservation.releaseBytes();
       startSnapshot(index);
       return;
     }
@@ -433,7 +398,6 @@ final class PeerStream {
             true,
             entries);
     int byteCount = entries.stream().mapToInt(entry -> entry.getBytes().length).sum();
-    reservation.setBytes(byteCount);
     Runnable onSent = () -> recordSentEntries(append, lastIndex, byteCount);
     IntSupplier sender =
         () -> {
@@ -552,7 +516,6 @@ final class PeerStream {
   private void endSnapshot() {
     if (snapshot != null) {
       snapshot = null;
-      reservation.releaseBytes();
       context.endTransfer();
     }
   }

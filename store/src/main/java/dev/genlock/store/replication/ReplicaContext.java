@@ -8,8 +8,6 @@ import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.NodeSession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableFactory;
-import java.util.HashMap;
-import java.util.Map;
 
 /** What the replicas of one shard loop share. */
 public final class ReplicaContext {
@@ -54,7 +52,6 @@ public final class ReplicaContext {
   /** While true, the node's replicas catch up, but no primary proposes them as readers. */
   boolean isWarmingUp;
 
-  private final Map<String, CopyWindow> copyWindowsByNodeId = new HashMap<>();
   private final long firstId;
   private long nextId;
   private int transferCount;
@@ -107,11 +104,6 @@ public final class ReplicaContext {
 
   void endTransfer() {
     transferCount--;
-  }
-
-  CopyWindow getCopyWindow(String nodeId) {
-    return copyWindowsByNodeId.computeIfAbsent(
-        nodeId, _ -> new CopyWindow(loop, limits.copyWindowBytes()));
   }
 
   boolean mayStartFetch() {

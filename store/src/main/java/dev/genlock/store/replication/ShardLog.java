@@ -33,7 +33,6 @@ final class ShardLog {
   private boolean needsFirstCheckpoint;
   private long truncationCount;
   private long lastAppendNanos;
-  private int maxEntryBytes;
 
   /** Grows when the disk content is deleted, which invalidates earlier disk callbacks. */
   private long diskVersion;
@@ -139,18 +138,8 @@ final class ShardLog {
       context.metrics.truncations.increment();
       truncationCount++;
     }
-    addUncommitted(entry);
-    storeEntry(entry);
-  }
-
-  /** Returns the size of the largest entry that this process has appended or recovered. */
-  int getMaxEntryBytes() {
-    return maxEntryBytes;
-  }
-
-  private void addUncommitted(LogEntry entry) {
     uncommitted.add(entry);
-    maxEntryBytes = Math.max(maxEntryBytes, entry.getBytes().length);
+    storeEntry(entry);
   }
 
   private void storeEntry(LogEntry entry) {
@@ -238,7 +227,7 @@ final class ShardLog {
           "shard %d: the disk returned entry %d after entry %d"
               .formatted(state.getShardId(), entry.getIndex(), getLastIndex()));
     }
-    addUncommitted(entry);
+    uncommitted.add(entry);
     storedIndex = entry.getIndex();
     commit(entry.getCommitIndex());
   }

@@ -8,28 +8,14 @@ package dev.genlock.store.state;
  * @param backfillBytes the source rows in one page of a backfill; a log entry takes several
  * @param chunkBytes the rows in one chunk of a checkpoint, snapshot or scan
  * @param catchUpBytes the log entries in one message to a joiner
- * @param copyWindowBytes the unacknowledged chunks and log entries of all shards for one joiner
  */
-public record BatchLimits(
-    int writeBytes, int backfillBytes, int chunkBytes, int catchUpBytes, long copyWindowBytes) {
-  public static final long MIN_COPY_WINDOW_BYTES = 4 << 20;
+public record BatchLimits(int writeBytes, int backfillBytes, int chunkBytes, int catchUpBytes) {
   public static final BatchLimits DEFAULT =
       new BatchLimits(256 << 10, 64 << 10, 256 << 10, 512 << 10);
 
-  /** Creates limits whose copy window follows the heap. */
-  public BatchLimits(int writeBytes, int backfillBytes, int chunkBytes, int catchUpBytes) {
-    this(
-        writeBytes,
-        backfillBytes,
-        chunkBytes,
-        catchUpBytes,
-        Math.max(MIN_COPY_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 128));
-  }
-
   /** Returns these limits with {@code factor} times the writes in a log entry. */
   public BatchLimits scaleWrites(int factor) {
-    return new BatchLimits(
-        factor * writeBytes, backfillBytes, chunkBytes, catchUpBytes, copyWindowBytes);
+    return new BatchLimits(factor * writeBytes, backfillBytes, chunkBytes, catchUpBytes);
   }
 
   /** Returns these limits with log entries of {@code fraction} times the size. */
@@ -38,7 +24,6 @@ public record BatchLimits(
         (int) Math.ceil(fraction * writeBytes),
         (int) Math.ceil(fraction * backfillBytes),
         chunkBytes,
-        catchUpBytes,
-        copyWindowBytes);
+        catchUpBytes);
   }
 }
